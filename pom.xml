@@ -30,6 +30,7 @@
     <module>client</module>
     <module>example</module>
     <module>workload</module>
+    <module>importer</module>
     <module>cli</module>
     <module>tools</module>
     <module>checker</module>
@@ -184,6 +185,11 @@
       <dependency>
         <groupId>io.stitchgraph</groupId>
         <artifactId>stitchgraph-workload</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.stitchgraph</groupId>
+        <artifactId>stitchgraph-importer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -24,24 +24,8 @@
       <artifactId>stitchgraph-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-csv</artifactId>
-    </dependency>
-    <!-- Apache parquet-java, with stand-ins for the Hadoop classes that it names. It brings Snappy and Zstandard. -->
-    <dependency>
-      <groupId>blue.strategic.parquet</groupId>
-      <artifactId>parquet-floor</artifactId>
-      <version>2.3</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tukaani</groupId>
-      <artifactId>xz</artifactId>
-      <version>1.12</version>
-      <scope>runtime</scope>
+      <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-importer</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

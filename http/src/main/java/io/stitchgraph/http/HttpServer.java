@@ -22,6 +22,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.admission.AcceptLimiter;
 import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.admission.AccessSettings;
@@ -46,7 +47,6 @@ import io.stitchgraph.http.grpc.RoutingMessage;
 import io.stitchgraph.http.grpc.StreamHub;
 import io.stitchgraph.http.metrics.MetricsScrape;
 import io.stitchgraph.http.metrics.RequestStatistics;
-import io.stitchgraph.http.request.KeyValidator;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.transport.CloseNotifyHandler;
 import io.stitchgraph.http.transport.Connection;
@@ -77,7 +77,7 @@ import org.jspecify.annotations.Nullable;
  * or on a worker if the payload is large. The {@link GraphService} is called only on the protocol loop.
  */
 public final class HttpServer implements AutoCloseable {
-    public static final List<String> DEFAULT_PLACEHOLDER_IDS = List.of("null", "undefined", "nan");
+    public static final List<String> DEFAULT_PLACEHOLDER_IDS = KeyValidator.DEFAULT_PLACEHOLDER_IDS;
 
     /**
      * The ALPN setting of the listener's TLS context. The server's order decides, so HTTP/2, which serves only gRPC, is

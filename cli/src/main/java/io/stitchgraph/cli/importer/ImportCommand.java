@@ -1,8 +1,8 @@
 package io.stitchgraph.cli.importer;
 
-import static io.stitchgraph.cli.query.TerminalText.escapeText;
-import static io.stitchgraph.cli.query.TerminalText.formatCount;
-import static io.stitchgraph.cli.query.TerminalText.formatNumber;
+import static io.stitchgraph.platform.TerminalText.escapeText;
+import static io.stitchgraph.platform.TerminalText.formatCount;
+import static io.stitchgraph.platform.TerminalText.formatNumber;
 
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.cli.Main;
@@ -13,6 +13,20 @@ import io.stitchgraph.client.LoadPart;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.importer.read.ExportScan;
+import io.stitchgraph.importer.read.ExportSummary;
+import io.stitchgraph.importer.read.InputFiles;
+import io.stitchgraph.importer.read.InputOptions;
+import io.stitchgraph.importer.read.InputReader;
+import io.stitchgraph.importer.read.RecordSink;
+import io.stitchgraph.importer.write.BulkCheckpoint;
+import io.stitchgraph.importer.write.BulkImport;
+import io.stitchgraph.importer.write.BulkStarter;
+import io.stitchgraph.importer.write.Checkpoint;
+import io.stitchgraph.importer.write.ClusterWriter;
+import io.stitchgraph.importer.write.InputEstimator;
+import io.stitchgraph.importer.write.RestoreSession;
+import io.stitchgraph.importer.write.ResumableWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -125,7 +139,7 @@ public final class ImportCommand implements Callable<Integer> {
         try (inputFiles) {
             inputFiles.addArguments(files);
             if (checkpointFile != null) {
-                inputFiles.excludeCheckpoint(checkpointFile);
+                inputFiles.excludeCheckpoint(List.of(checkpointFile, Checkpoint.getTemporaryFile(checkpointFile)));
             }
             InputReader.Plan plan = InputReader.checkInputs(inputFiles, input);
             if (isDryRun) {

@@ -1,11 +1,13 @@
 package io.stitchgraph.cli.query;
 
-import static io.stitchgraph.cli.query.TerminalText.formatCount;
+import static io.stitchgraph.platform.TerminalText.formatCount;
 
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.importer.write.ProgressPrinter;
+import io.stitchgraph.platform.TerminalText;
 import io.stitchgraph.protocol.operation.OperationResult;
 import java.io.IOException;
 import java.time.Duration;

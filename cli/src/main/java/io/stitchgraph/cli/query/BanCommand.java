@@ -3,6 +3,7 @@ package io.stitchgraph.cli.query;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.BanResult;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.platform.TerminalText;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

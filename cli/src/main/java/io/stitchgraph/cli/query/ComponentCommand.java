@@ -5,6 +5,7 @@ import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.ComponentsResult;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.platform.TerminalText;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -5,6 +5,7 @@ import io.stitchgraph.client.ComponentExportReader;
 import io.stitchgraph.client.ExportIterator;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.platform.TerminalText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;

@@ -1,6 +1,6 @@
 package io.stitchgraph.cli.query;
 
-import static io.stitchgraph.cli.query.TerminalText.escapeText;
+import static io.stitchgraph.platform.TerminalText.escapeText;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.cli.ConnectionOptions;
@@ -8,6 +8,7 @@ import io.stitchgraph.client.Page;
 import io.stitchgraph.client.PageIterator;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.VersionedEdge;
+import io.stitchgraph.platform.TerminalText;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.concurrent.Callable;

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.importer.write.ProgressPrinter;
+import io.stitchgraph.platform.TerminalText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

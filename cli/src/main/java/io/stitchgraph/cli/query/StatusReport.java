@@ -1,12 +1,13 @@
 package io.stitchgraph.cli.query;
 
-import static io.stitchgraph.cli.query.TerminalText.formatCount;
-import static io.stitchgraph.cli.query.TerminalText.formatNumber;
+import static io.stitchgraph.platform.TerminalText.formatCount;
+import static io.stitchgraph.platform.TerminalText.formatNumber;
 
 import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.ClusterStatus.Group;
 import io.stitchgraph.client.ClusterStatus.LocalReplica;
 import io.stitchgraph.client.ClusterStatus.Server;
+import io.stitchgraph.platform.TerminalText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

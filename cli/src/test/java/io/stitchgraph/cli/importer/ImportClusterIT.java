@@ -13,6 +13,7 @@ import io.stitchgraph.client.Component;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.importer.write.Checkpoint;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -11,6 +11,7 @@ import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.SourceExport;
 import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.importer.write.Checkpoint;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

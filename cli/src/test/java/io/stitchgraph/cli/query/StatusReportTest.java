@@ -6,6 +6,7 @@ import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.ClusterStatus.Group;
 import io.stitchgraph.client.ClusterStatus.LocalReplica;
 import io.stitchgraph.client.ClusterStatus.ServerState;
+import io.stitchgraph.platform.TerminalText;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

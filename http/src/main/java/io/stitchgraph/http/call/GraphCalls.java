@@ -1,8 +1,8 @@
 package io.stitchgraph.http.call;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.request.GraphRequests;
-import io.stitchgraph.http.request.KeyValidator;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;

@@ -1,11 +1,11 @@
 package io.stitchgraph.http.endpoint;
 
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.call.GraphCalls;
 import io.stitchgraph.http.call.Read;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
-import io.stitchgraph.http.request.KeyValidator;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.Callback;

@@ -1,10 +1,10 @@
 package io.stitchgraph.http.endpoint;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
-import io.stitchgraph.http.request.KeyValidator;
 import io.stitchgraph.http.request.LoadRequests;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.Route;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.HttpServer;
 import java.util.Collections;
 import java.util.List;

@@ -1,0 +1,55 @@
+package io.stitchgraph.importer.read;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The meaning of a table's columns. All indexes are zero-based.
+ *
+ * @param keys the source and then the targets of a row's edges, or the one node of a row in a ban list
+ * @param valueIndex the column with the edge type, or in a ban list with the ban state; NONE if there is none
+ */
+record ColumnMapping(List<KeyColumn> keys, int valueIndex) {
+    static final int NONE = -1;
+
+    /**
+     * @param prefix null if no option gives one
+     * @param edgeType the type of the edges that end at this column, or null for the row's type
+     */
+    record KeyColumn(
+            int index, @Nullable String prefix, @Nullable String edgeType) {
+        String createKey(String cell) {
+            return prefix == null ? cell : prefix.concat(cell);
+        }
+    }
+
+    boolean isBanList() {
+        return keys.size() == 1;
+    }
+
+    boolean usesColumn(int index) {
+        return index == valueIndex || isKeyColumn(index);
+    }
+
+    boolean isKeyColumn(int index) {
+        return keys.stream().anyMatch(key -> key.index() == index);
+    }
+
+    String describeMapping(TableSample table) {
+        String first = table.describeColumn(keys.getFirst().index());
+        String targets = keys.stream()
+                .skip(1)
+                .map(key -> table.describeColumn(key.index()))
+                .collect(Collectors.joining(" and "));
+        long unusedCount = IntStream.range(0, table.width())
+                .filter(index -> !usesColumn(index))
+                .count();
+        return (isBanList() ? "ban list, node is " + first : "source is " + first + ", target is " + targets)
+                + (valueIndex == NONE
+                        ? ""
+                        : (isBanList() ? ", banned is " : ", type is ") + table.describeColumn(valueIndex))
+                + (unusedCount == 0 ? "" : "; unused columns: " + unusedCount);
+    }
+}

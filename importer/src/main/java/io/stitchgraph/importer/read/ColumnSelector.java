@@ -1,0 +1,241 @@
+package io.stitchgraph.importer.read;
+
+import static io.stitchgraph.importer.read.ColumnMapping.NONE;
+
+import io.stitchgraph.importer.read.ColumnMapping.KeyColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects a table's key columns. A wrong choice joins unrelated nodes, so it selects only columns that the options or
+ * the header state, or the only two that can be keys. Values never select a column among several; they can only refute
+ * a selection.
+ */
+final class ColumnSelector {
+    private final TableSample table;
+    private final InputOptions options;
+
+    ColumnSelector(TableSample table, InputOptions options) {
+        this.table = table;
+        this.options = options;
+    }
+
+    ColumnMapping selectColumns() throws InputException {
+        if (options.isBanList || isStatedBanList()) {
+            return selectBanColumns();
+        }
+        List<KeyColumn> keys = options.links.isEmpty() ? selectPair() : selectLinks();
+        for (KeyColumn key : keys) {
+            checkNotBanState(key, keys);
+        }
+        checkNoUnreadBans(keys);
+        if (options.type != null || (options.typeColumn == null && !options.links.isEmpty())) {
+            return new ColumnMapping(keys, NONE);
+        }
+        int typeIndex = findColumn("--type-column", options.typeColumn, ColumnNames::isTypeName);
+        return new ColumnMapping(keys, typeIndex);
+    }
+
+    /**
+     * A table with the columns "node" and "banned" is the tabular form of the ban changes in JSON Lines. The edge options
+     * of the run may be meant for it only if it has another column.
+     */
+    private boolean isStatedBanList() throws InputException {
+        List<Integer> nodeColumns = table.findColumns(name -> ColumnNames.hasName(name, "node"));
+        if (nodeColumns.size() != 1
+                || table.findColumns(ColumnNames::isBannedName).size() != 1
+                || table.findColumns(ColumnNames::isKnownName).size() != 2) {
+            return false;
+        }
+        if (options.hasEdgeOptions() && table.width() > 2) {
+            if (options.getKeyColumns().stream().anyMatch(InputOptions::isColumnNumber)) {
+                throw table.createError("cannot tell whether this is a ban list or has edges in the numbered columns;"
+                        + " import a ban list first, in a run of its own, and otherwise pass the columns' names");
+            }
+            return false;
+        }
+        // Only the sample of a pipe is read before the first write.
+        for (Row row : table.rows()) {
+            RowMapper.checkPrefix(row, row.getField(nodeColumns.getFirst()), options);
+        }
+        return true;
+    }
+
+    private void checkNoUnreadBans(List<KeyColumn> keys) throws InputException {
+        boolean hasUnreadNodes = table.findColumns(name -> ColumnNames.hasName(name, "node")).stream()
+                .anyMatch(index -> keys.stream().noneMatch(key -> key.index() == index));
+        if (hasUnreadNodes
+                && !table.findColumns(ColumnNames::isBannedName).isEmpty()
+                && options.getKeyColumns().isEmpty()) {
+            throw table.createError(
+                    "the table has the columns of edges and of ban changes; pass --bans to read only its"
+                            + " bans, and then --source-column and --target-column to read only its edges");
+        }
+    }
+
+    /** A column number applies to every file of the run, so only a name states that such a column holds keys. */
+    private void checkNotBanState(KeyColumn key, List<KeyColumn> keys) throws InputException {
+        int index = key.index();
+        String name = table.getName(index);
+        if (!options.allowsFormattedNumbers
+                && options.getKeyColumns().stream().noneMatch(column -> ColumnNames.hasSameWords(name, column))
+                && (ColumnNames.isBannedName(name)
+                        || table.hasOnly(index, FieldShapes::isBoolean)
+                        || hasShortBooleans(key, keys))) {
+            throw table.createError(table.describeColumn(index) + " holds booleans instead of keys; import a ban list"
+                    + " first, in a run of its own, with --bans, or pass --verbatim-keys if they are keys");
+        }
+    }
+
+    /** The letters t, f, y and n may be nodes beside other letters, and 0 and 1 beside other ids without a type. */
+    private boolean hasShortBooleans(KeyColumn key, List<KeyColumn> keys) {
+        if (!table.hasOnly(key.index(), cell -> RowMapper.parseBoolean(cell) != null)) {
+            return false;
+        }
+        Predicate<String> isOtherKey = table.hasOnly(key.index(), FieldShapes::isFlag)
+                ? cell -> key.prefix() == null && FieldShapes.isTypedKey(cell)
+                : cell -> cell.length() > 1 || FieldShapes.isNumber(cell);
+        return keys.stream().anyMatch(other -> table.hasOnly(other.index(), isOtherKey));
+    }
+
+    private ColumnMapping selectBanColumns() throws InputException {
+        int bannedIndex = findColumn("--banned-column", options.bannedColumn, ColumnNames::isBannedName);
+        int nodeIndex = options.nodeColumn == null && table.width() == 1
+                ? 0
+                : findColumn("--node-column", options.nodeColumn, name -> ColumnNames.hasName(name, "node"));
+        if (nodeIndex == NONE) {
+            throw table.createError("the file does not state which column holds the nodes to ban; the columns are "
+                    + table.describeColumns() + "; pass --node-column COLUMN");
+        }
+        for (int index = 0; bannedIndex == NONE && index < table.width(); index++) {
+            if (index != nodeIndex && table.hasOnly(index, cell -> RowMapper.parseBoolean(cell) != null)) {
+                throw table.createError(table.describeColumn(index) + " holds booleans, and may say which nodes are"
+                        + " banned; if it does, pass --banned-column " + (index + 1) + ", and otherwise remove it");
+            }
+        }
+        return new ColumnMapping(List.of(new KeyColumn(nodeIndex, options.nodePrefix, null)), bannedIndex);
+    }
+
+    private List<KeyColumn> selectLinks() throws InputException {
+        List<KeyColumn> keys = new ArrayList<>();
+        keys.add(new KeyColumn(
+                findColumn("--source-column", options.sourceColumn, _ -> false), options.sourcePrefix, null));
+        for (InputOptions.Link link : options.links) {
+            keys.add(new KeyColumn(findColumn("--link", link.column(), _ -> false), link.prefix(), link.type()));
+        }
+        return keys;
+    }
+
+    private List<KeyColumn> selectPair() throws InputException {
+        List<Integer> indexes = options.sourceColumn == null && options.targetColumn == null
+                ? findStatedPair()
+                : List.of(
+                        findColumn("--source-column", options.sourceColumn, ColumnNames::isSourceName),
+                        findColumn("--target-column", options.targetColumn, ColumnNames::isTargetName));
+        boolean isRepeated =
+                options.getKeyColumns().size() == 1 && indexes.get(0).equals(indexes.get(1));
+        if (indexes.size() != 2 || indexes.contains(NONE) || isRepeated) {
+            throw table.createError("the file does not state its key columns; " + describeRemedy());
+        }
+        for (int side = 0; side < 2; side++) {
+            int index = indexes.get(side);
+            boolean isRequested = (side == 0 ? options.sourceColumn : options.targetColumn) != null;
+            if (!isRequested
+                    && !options.allowsFormattedNumbers
+                    && table.hasOnly(index, FieldShapes::isAttributeValue)) {
+                throw table.createError(table.describeColumn(index)
+                        + " holds dates, formatted numbers or booleans instead of keys; " + describeRemedy());
+            }
+            if (!isRequested
+                    && table.header() == null
+                    && table.hasOnly(index, FieldShapes::isUnixTime)
+                    && !table.hasOnly(indexes.get(1 - side), FieldShapes::isUnixTime)) {
+                throw table.createError(
+                        table.describeColumn(index) + " may hold Unix times instead of keys; " + describeRemedy());
+            }
+        }
+        return List.of(
+                new KeyColumn(indexes.get(0), options.sourcePrefix, null),
+                new KeyColumn(indexes.get(1), options.targetPrefix, null));
+    }
+
+    /** Returns the indexes of the source and the target, or an empty list. */
+    private List<Integer> findStatedPair() {
+        List<Integer> candidates = table.findColumns(name -> !ColumnNames.isAttributeName(name));
+        List<Integer> keyColumns = table.findColumns(ColumnNames::isKeyName);
+        List<Integer> roles = findPair(ColumnNames::isSourceName, ColumnNames::isTargetName);
+        if (!roles.isEmpty()
+                && ColumnNames.isRolePair(table.getName(roles.get(0)), table.getName(roles.get(1)))
+                && (hasTypedKeys(roles)
+                        || roles.containsAll(
+                                ColumnNames.canNameRange(table.getName(roles.get(0))) ? candidates : keyColumns))) {
+            return roles;
+        }
+        List<Integer> prefixed =
+                findPair(name -> hasKindOf(name, options.sourcePrefix), name -> hasKindOf(name, options.targetPrefix));
+        if (!prefixed.isEmpty() && prefixed.containsAll(keyColumns)) {
+            return prefixed;
+        }
+        boolean areKeys = table.header() == null
+                || (keyColumns.containsAll(candidates) && candidates.stream().noneMatch(table::holdsCategories))
+                || hasTypedKeys(candidates);
+        if (candidates.size() != 2 || !areKeys) {
+            return List.of();
+        }
+        // In "a1,0" and "a2,1", the second column is a label. In "2,0" and "3,1", it may be the nodes 0 and 1.
+        boolean hasFlagColumn = table.header() == null
+                && table.hasOnly(1, FieldShapes::isFlag)
+                && !table.hasOnly(0, FieldShapes::isNumber);
+        return hasFlagColumn ? List.of() : candidates;
+    }
+
+    private boolean hasTypedKeys(List<Integer> indexes) {
+        return indexes.stream().allMatch(index -> table.hasOnly(index, FieldShapes::isTypedKey));
+    }
+
+    /** Returns two indexes if each predicate matches exactly one name, and those differ; else an empty list. */
+    private List<Integer> findPair(Predicate<String> isSource, Predicate<String> isTarget) {
+        List<Integer> sources = table.findColumns(isSource);
+        List<Integer> targets = table.findColumns(isTarget);
+        return sources.size() == 1 && targets.size() == 1 && !sources.equals(targets)
+                ? List.of(sources.getFirst(), targets.getFirst())
+                : List.of();
+    }
+
+    private static boolean hasKindOf(String name, @Nullable String prefix) {
+        return prefix != null
+                && (prefix.equalsIgnoreCase(ColumnNames.findKind(name) + ":") || prefix.equalsIgnoreCase(name + ":"));
+    }
+
+    private String describeRemedy() {
+        return "the columns are " + table.describeColumns() + "; " + new ColumnAdvice(table, options).adviseColumns();
+    }
+
+    /** Returns the column that an option names or numbers; without the option, the one with a default name, or NONE. */
+    private int findColumn(String option, @Nullable String column, Predicate<String> isDefaultName)
+            throws InputException {
+        if (column != null && InputOptions.isColumnNumber(column)) {
+            int index = Integer.parseInt(column) - 1;
+            if (index < 0 || index >= table.width()) {
+                throw table.createError(option + " " + column + " must be from 1 to " + table.width());
+            }
+            return index;
+        }
+        List<Integer> indexes =
+                table.findColumns(column == null ? isDefaultName : name -> ColumnNames.hasName(name, column));
+        if (indexes.isEmpty() && column != null) {
+            indexes = table.findColumns(name -> ColumnNames.hasSameWords(name, column));
+        }
+        if (indexes.size() > 1) {
+            throw table.createError(
+                    "several columns could be " + option + "; pass the number of one of " + table.describeColumns());
+        }
+        if (indexes.isEmpty() && column != null) {
+            throw table.createError(
+                    option + " '" + column + "' names no column; the columns are " + table.describeColumns());
+        }
+        return indexes.isEmpty() ? NONE : indexes.getFirst();
+    }
+}

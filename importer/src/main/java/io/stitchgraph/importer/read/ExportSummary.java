@@ -1,0 +1,108 @@
+package io.stitchgraph.importer.read;
+
+import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.ExportFile;
+import io.stitchgraph.client.ExportOrigin;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the lines of one export have shown so far. Its parsing thread changes it. */
+public final class ExportSummary {
+    private static final int SAMPLE_SIZE = 100;
+
+    /** No ban change can follow an edge in one shard. */
+    private static final long AFTER_EDGE = Long.MAX_VALUE;
+
+    private final long fileId;
+    /** A node without an edge is a self loop here. */
+    private final List<Edge> sample = new ArrayList<>();
+
+    private int sampledEdgeCount;
+    private long version;
+    private @Nullable ExportOrigin origin;
+    private long minBanVersion;
+    private boolean hasEdgeLine;
+    private boolean hasNodeLine;
+    private boolean hasSeveralShards;
+
+    public ExportSummary(long fileId) {
+        this.fileId = fileId;
+    }
+
+    void addEdgeLine(long edgeVersion) {
+        hasEdgeLine = true;
+        minBanVersion = AFTER_EDGE;
+        version = Math.max(version, edgeVersion);
+    }
+
+    /**
+     * A shard lists its ban changes in version order and then its edges, so a ban in any other order begins a second
+     * shard. An unban shows nothing: the commands of 0.3.0 write a newer server's bare nodes as unbans, after the edges.
+     */
+    void addBanLine(long changeVersion, boolean banned) {
+        hasSeveralShards |= banned && changeVersion < minBanVersion;
+        minBanVersion = banned ? changeVersion : Math.max(minBanVersion, changeVersion);
+        addNodeLine(changeVersion);
+    }
+
+    void addNodeLine(long nodeVersion) {
+        hasNodeLine = true;
+        version = Math.max(version, nodeVersion);
+    }
+
+    void addLastLine(long exportVersion, @Nullable ExportOrigin exportOrigin) {
+        version = exportVersion;
+        origin = exportOrigin;
+    }
+
+    void sampleEdge(Edge edge) {
+        if (sampledEdgeCount < SAMPLE_SIZE) {
+            sampledEdgeCount++;
+            sample.add(edge);
+        }
+    }
+
+    void sampleNode(String node) {
+        if (sample.size() - sampledEdgeCount < SAMPLE_SIZE) {
+            sample.add(new Edge(node, node));
+        }
+    }
+
+    public List<Edge> getSample() {
+        return sample;
+    }
+
+    boolean hasFullSample() {
+        return sampledEdgeCount == SAMPLE_SIZE;
+    }
+
+    /** Other programs also write edges with a version, or bans with one, but only an export has both in one file. */
+    boolean hasBothKindsOfLine() {
+        return hasEdgeLine && hasNodeLine;
+    }
+
+    /** An export has one shard or all of them, so two shards prove that a file of release 0.3.0 is whole. */
+    public boolean isWhole() {
+        return origin == null ? hasSeveralShards : origin.shard() == null;
+    }
+
+    public long getFileId() {
+        return fileId;
+    }
+
+    /** Before the last line, returns the highest version of a record. */
+    public long getVersion() {
+        return version;
+    }
+
+    /** Returns null before the last line, and for a file of release 0.3.0. */
+    @Nullable
+    public String findClusterId() {
+        return origin == null ? null : origin.clusterId();
+    }
+
+    public ExportFile createFile() {
+        return new ExportFile(fileId, version, origin);
+    }
+}

@@ -1,0 +1,238 @@
+package io.stitchgraph.importer.read;
+
+import io.stitchgraph.importer.read.ColumnMapping.KeyColumn;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over all inputs. It determines each input's format and columns from its start, and throws unless they are
+ * unambiguous. The first pass does only that, so no input is written before the last one is accepted.
+ */
+public final class InputReader implements Unpacker.Visitor {
+    /** Checked inputs, whose sources can be read in any order. headerFiles has the one that precedes each source. */
+    public record Plan(
+            InputFiles files, InputOptions options, List<@Nullable HeaderFile> headerFiles, IdSpaces idSpaces) {
+        public void readSource(int index, RecordSink sink, AtomicLong readBytes) throws IOException {
+            visitSource(index, new InputReader(options, sink, idSpaces.createSibling()), readBytes);
+        }
+
+        /** Returns a sink with the bans of the rereadable sources. Reports their bad rows only if it throws. */
+        public RecordSink scanBans(long maxBadRowCount, PrintWriter errorWriter) throws IOException {
+            var messages = new StringWriter();
+            var sink = new RecordSink(options, _ -> {}, new PrintWriter(messages), maxBadRowCount);
+            try {
+                for (int index = 0; index < files.getSourceCount(); index++) {
+                    if (files.isRereadable(index)) {
+                        var reader = new InputReader(options, sink, idSpaces.createSibling());
+                        reader.skipsEdgeTables = true;
+                        visitSource(index, reader, new AtomicLong());
+                    }
+                }
+            } catch (IOException e) {
+                errorWriter.print(messages);
+                errorWriter.flush();
+                throw new IOException(e.getMessage() + "; nothing was imported", e);
+            }
+            return sink;
+        }
+
+        private void visitSource(int index, InputReader reader, AtomicLong readBytes) throws IOException {
+            reader.headerFile = headerFiles.get(index);
+            files.visitSource(index, reader, readBytes);
+        }
+    }
+
+    private final InputOptions options;
+    private final IdSpaces idSpaces;
+    private final InputRelations relations = new InputRelations();
+    /** Null in the pass that only checks. */
+    private final @Nullable RecordSink sink;
+
+    private @Nullable HeaderFile headerFile;
+    private boolean hasReadHeaderlessTable;
+    private List<Integer> lastKeyIndexes = List.of();
+    private boolean hasReadContent;
+    private boolean skipsEdgeTables;
+
+    private InputReader(InputOptions options, @Nullable RecordSink sink, IdSpaces idSpaces) {
+        this.options = options;
+        this.idSpaces = idSpaces;
+        this.sink = sink;
+    }
+
+    public static Plan checkInputs(InputFiles files, InputOptions options) throws IOException {
+        InputReader reader = new InputReader(options, null, new IdSpaces(options));
+        List<@Nullable HeaderFile> headerFiles = new ArrayList<>();
+        for (int index = 0; index < files.getSourceCount(); index++) {
+            headerFiles.add(reader.headerFile);
+            files.visitSource(index, reader, new AtomicLong());
+        }
+        if (!reader.hasReadContent) {
+            throw new IOException("the input has only empty files and metadata");
+        }
+        reader.relations.checkInputs(options);
+        return new Plan(files, options, headerFiles, reader.idSpaces);
+    }
+
+    /** Throws if an input is truncated, or there are too many bad rows. */
+    public static void readInputs(InputFiles files, InputOptions options, RecordSink sink) throws IOException {
+        files.visitInputs(new InputReader(options, sink, new IdSpaces(options)));
+    }
+
+    @Override
+    public void visitText(String name, InputStream stream, boolean isPart) throws IOException {
+        InputText text = InputText.open(stream, options);
+        if (text.isExport()) {
+            relations.addExport(name, isPart);
+            readRecords(name, text, isPart, (_, _) -> {});
+        } else if (text.isEmpty()) {
+            hasReadContent |= !isPart;
+            if (sink != null && !isPart) {
+                sink.beginInput(name, false, "no content");
+                sink.rejectRow(text.lineOffset() + 1, "the file is empty");
+            }
+        } else if (options.format == InputOptions.Format.JSONL
+                || (options.format == null && options.delimiter == null && JsonLinesParser.isJsonLines(text))) {
+            readJsonLines(name, text, isPart);
+        } else {
+            GraphFormats.checkText(name, text, options);
+            readTextTable(name, text, isPart);
+        }
+    }
+
+    @Override
+    public void visitParquet(String name, Path file, boolean isPart) throws IOException {
+        readTable(name, new ParquetTable(file, options), isPart);
+    }
+
+    private void readTextTable(String name, InputText text, boolean isPart) throws IOException {
+        HeaderFile applicable = headerFile == null ? null : headerFile.findForInput(name);
+        TextTable table = new TextTable(text, options, applicable == null ? null : applicable.table());
+        TableSample sample = table.getSample();
+        if (table.hasOnlyHeader()
+                && (PartNames.isHeader(name)
+                        || !sample.findColumns(ColumnNames::isNeo4jId).isEmpty())) {
+            if (hasReadHeaderlessTable) {
+                throw sample.createError("this header file must precede the files that it describes");
+            }
+            if (applicable != null) {
+                applicable.checkSuccessor(name, sample);
+            }
+            headerFile = new HeaderFile(name, table, isPart, false, headerFile);
+        } else if (applicable != null && table.usesHeaderFile()) {
+            headerFile = applicable.markUsed(name);
+        }
+        hasReadHeaderlessTable |= sample.header() == null;
+        if (headerFile != null && sample.header() == null) {
+            headerFile.checkUsed(sample);
+        }
+        readTable(name, table, isPart);
+    }
+
+    private void readJsonLines(String name, InputText text, boolean isPart) throws IOException {
+        JsonTable table = new JsonTable(text, options);
+        if (table.getSample().width() == 0) {
+            throw new InputException(
+                    text.lineOffset() + 1, "expected one JSON object a line, but found none in the first lines");
+        }
+        if (!options.readsExports()) {
+            checkNotExport(text, table.getSample());
+        }
+        if (!options.readsExports() || !JsonLinesParser.hasRecords(table.getSample(), options)) {
+            readTable(name, table, isPart);
+            return;
+        }
+        checkNotComponentExport(table.getSample());
+        relations.addTable(name, isPart, table.getSample());
+        readRecords(name, text, isPart, checkJsonKeyFields(table));
+    }
+
+    private void readRecords(String name, InputText text, boolean isPart, JsonLinesParser.EdgeLineCheck edgeCheck)
+            throws IOException {
+        hasReadContent = true;
+        if (sink != null) {
+            sink.beginInput(name, isPart, JsonTable.FORMAT_NAME);
+            new JsonLinesParser(options, text.isExport(), sink).parseInput(text, edgeCheck);
+        }
+    }
+
+    /** The ban changes alone of an export are a valid list for --bans. */
+    private void checkNotExport(InputText text, TableSample sample) throws InputException {
+        if (!options.allowsIncompleteExport
+                && text.sample()
+                        .lines()
+                        .anyMatch(line -> JsonLinesParser.isVerbatimExportLine(line) && !line.contains("{\"node\":"))) {
+            throw sample.createError("--bans and --link cannot apply to an export; import it in a run of its own, or"
+                    + " pass --allow-incomplete-export if this is no export");
+        }
+    }
+
+    /** Its rows look like ban changes, and would unban every node that was not banned at the time of the export. */
+    private void checkNotComponentExport(TableSample sample) throws InputException {
+        boolean hasComponentColumns = Stream.of("node", "componentId", "banned")
+                .noneMatch(expected ->
+                        sample.findColumns(expected::equalsIgnoreCase).isEmpty());
+        if (hasComponentColumns && options.sourceColumn == null) {
+            throw sample.createError("this is an export of components, which has no edges and is not a backup");
+        }
+    }
+
+    /** Checks the kinds of ids in the sample, and returns the same check for every line with an edge. */
+    private JsonLinesParser.EdgeLineCheck checkJsonKeyFields(JsonTable table) throws InputException {
+        TableSample sample = table.getSample();
+        List<Integer> sources = sample.findColumns(
+                name -> name.equalsIgnoreCase(Objects.requireNonNullElse(options.sourceColumn, "source")));
+        List<Integer> targets = sample.findColumns(
+                name -> name.equalsIgnoreCase(Objects.requireNonNullElse(options.targetColumn, "target")));
+        if (!sources.isEmpty() && !targets.isEmpty()) {
+            if (sample.hasOnly(sources.getFirst(), FieldShapes::isWord)
+                    && sample.findColumns(ColumnNames::isKeyName).size() > 1) {
+                // In an event with several identifiers, "source" may be a channel such as "web".
+                new ColumnSelector(sample, options).selectColumns();
+            }
+            List<KeyColumn> keys = List.of(
+                    new KeyColumn(sources.getFirst(), options.sourcePrefix, null),
+                    new KeyColumn(targets.getFirst(), options.targetPrefix, null));
+            var mapping = new ColumnMapping(keys, ColumnMapping.NONE);
+            IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, mapping);
+            if (!idCheck.isEmpty()) {
+                return (lineNumber, line) -> idCheck.checkRow(table.parseRow(lineNumber, line, mapping), lineNumber);
+            }
+        }
+        return (_, _) -> {};
+    }
+
+    /** If a file was split, only its first part has the header, and the others may not be read by position. */
+    private void checkColumnOrder(TableSample sample, ColumnMapping mapping) throws InputException {
+        List<Integer> keyIndexes = mapping.keys().stream().map(KeyColumn::index).toList();
+        if (sample.header() == null && !lastKeyIndexes.isEmpty() && !lastKeyIndexes.equals(keyIndexes)) {
+            throw sample.createError("the file has no header, and the file before it has its keys in other columns;"
+                    + " concatenate them if they are parts of one table, and otherwise import them separately");
+        }
+        lastKeyIndexes = keyIndexes;
+    }
+
+    private void readTable(String name, Table table, boolean isPart) throws IOException {
+        TableSample sample = table.getSample();
+        checkNotComponentExport(sample);
+        relations.addTable(name, isPart, sample);
+        ColumnMapping mapping = new ColumnSelector(sample, options).selectColumns();
+        checkColumnOrder(sample, mapping);
+        table.checkMapping(mapping);
+        IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, mapping);
+        hasReadContent = true;
+        if (sink != null && (mapping.isBanList() || !skipsEdgeTables)) {
+            sink.beginInput(name, isPart, table.describeFormat() + "; " + mapping.describeMapping(sample));
+            table.readRows(new RowMapper(mapping, idCheck, options, sink));
+        }
+    }
+}

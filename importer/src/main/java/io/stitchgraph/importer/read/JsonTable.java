@@ -1,0 +1,145 @@
+package io.stitchgraph.importer.read;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * JSON Lines as a table, whose columns are the top-level fields of the first lines. A null, a NaN and an absent field
+ * are empty cells.
+ */
+final class JsonTable implements Table {
+    static final String FORMAT_NAME = "JSON Lines";
+
+    private final InputText text;
+    private final Map<String, Integer> indexesByName = new HashMap<>();
+    private final List<String> names = new ArrayList<>();
+    private final TableSample sample;
+
+    JsonTable(InputText text, InputOptions options) throws IOException {
+        this.text = text;
+        List<Row> rows = new ArrayList<>();
+        long lineNumber = text.lineOffset();
+        for (String line : text.sample().lines().toList()) {
+            try {
+                lineNumber++;
+                if (!JsonLinesParser.isIgnored(line.stripLeading())) {
+                    rows.add(parseRow(lineNumber, line, null));
+                }
+            } catch (InputException _) {
+                // Reading the whole input reports the line.
+            }
+        }
+        sample = new TableSample(new Row(text.lineOffset() + 1, names), rows, names.size(), options::isMissing);
+    }
+
+    @Override
+    public TableSample getSample() {
+        return sample;
+    }
+
+    @Override
+    public String describeFormat() {
+        return FORMAT_NAME;
+    }
+
+    @Override
+    public void readRows(RowMapper mapper) throws IOException {
+        long lineNumber = text.lineOffset();
+        for (String line = text.reader().readLine();
+                line != null;
+                line = text.reader().readLine()) {
+            lineNumber++;
+            if (JsonLinesParser.isIgnored(line.stripLeading())) {
+                continue;
+            }
+            Row row;
+            try {
+                row = parseRow(lineNumber, line, mapper.getMapping());
+            } catch (InputException e) {
+                mapper.rejectRow(new Row(lineNumber, List.of()), String.valueOf(e.getMessage()));
+                continue;
+            }
+            mapper.acceptRow(row);
+        }
+    }
+
+    /** mapping is null for a line of the sample, whose fields become columns. */
+    Row parseRow(long lineNumber, String line, @Nullable ColumnMapping mapping) throws IOException {
+        List<String> fieldNames = new ArrayList<>();
+        List<String> cells = new ArrayList<>();
+        try (JsonParser json = JsonLinesParser.JSON_FACTORY.createParser(line)) {
+            if (json.nextToken() != JsonToken.START_OBJECT) {
+                throw new InputException(lineNumber, "expected a JSON object");
+            }
+            for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+                String key = name.toLowerCase(Locale.ROOT);
+                if (mapping == null && indexesByName.putIfAbsent(key, names.size()) == null) {
+                    names.add(name);
+                }
+                fieldNames.add(name);
+                Integer index = indexesByName.get(key);
+                JsonToken token = json.nextToken();
+                if (index != null && token != JsonToken.VALUE_NULL && !json.isNaN()) {
+                    while (cells.size() <= index) {
+                        cells.add("");
+                    }
+                    boolean isRepeated = !cells.set(index, json.getText()).isEmpty();
+                    // A writer may have rounded a fraction, and some write false for a missing value.
+                    if (mapping != null
+                            && (token.isBoolean()
+                                    ? mapping.isKeyColumn(index)
+                                    : (token.isStructStart() || token == JsonToken.VALUE_NUMBER_FLOAT)
+                                            && mapping.usesColumn(index))) {
+                        throw new InputException(lineNumber, "the field '" + name + "' must be one string or integer");
+                    }
+                    if (mapping != null && isRepeated && mapping.usesColumn(index)) {
+                        throw new InputException(lineNumber, "the field '" + name + "' appears twice");
+                    }
+                }
+                json.skipChildren();
+            }
+            if (json.nextToken() != null) {
+                throw new InputException(lineNumber, "expected one JSON object a line");
+            }
+        } catch (JsonProcessingException e) {
+            throw new InputException(lineNumber, JsonLinesParser.describeSyntaxError(e));
+        }
+        Row row = new Row(lineNumber, cells);
+        if (mapping != null) {
+            checkFieldNames(row, fieldNames, mapping);
+        }
+        return row;
+    }
+
+    /** An absent field is a missing value only if the line has the fields of the sample otherwise. */
+    private void checkFieldNames(Row row, List<String> fieldNames, ColumnMapping mapping) throws InputException {
+        if (mapping.isBanList()
+                && mapping.valueIndex() == ColumnMapping.NONE
+                && fieldNames.stream().anyMatch(ColumnNames::isBannedName)) {
+            throw new InputException(
+                    row.lineNumber(), "the line has a ban state, but the first lines have none; add it to every line");
+        }
+        int absentCount = 0;
+        for (ColumnMapping.KeyColumn key : mapping.keys()) {
+            String name = names.get(key.index());
+            if (!row.getField(key.index()).isEmpty() || fieldNames.stream().anyMatch(name::equalsIgnoreCase)) {
+                continue;
+            }
+            if (fieldNames.stream().anyMatch(other -> ColumnNames.hasSameWords(other, name))) {
+                throw new InputException(
+                        row.lineNumber(), "the field '" + name + "' has another spelling in this line");
+            }
+            if (++absentCount == mapping.keys().size()) {
+                throw new InputException(row.lineNumber(), "the line has no key field, such as '" + name + "'");
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.stitchgraph.importer.read;
+
+import io.stitchgraph.client.BanChange;
+import io.stitchgraph.importer.read.ColumnMapping.KeyColumn;
+import java.io.IOException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the rows of a table into edges or ban changes. */
+final class RowMapper {
+    private final ColumnMapping mapping;
+    private final KeyColumn[] keys;
+    private final IdSpaces.RowCheck idCheck;
+    private final InputOptions options;
+    private final RecordSink sink;
+
+    RowMapper(ColumnMapping mapping, IdSpaces.RowCheck idCheck, InputOptions options, RecordSink sink) {
+        this.idCheck = idCheck;
+        this.mapping = mapping;
+        this.keys = mapping.keys().toArray(KeyColumn[]::new);
+        this.options = options;
+        this.sink = sink;
+    }
+
+    /** Returns null if cell is not a boolean as a database or a spreadsheet writes it. */
+    static @Nullable Boolean parseBoolean(String cell) {
+        return switch (cell.toLowerCase(Locale.ROOT)) {
+            case "true", "t", "yes", "y", "1" -> true;
+            case "false", "f", "no", "n", "0" -> false;
+            default -> null;
+        };
+    }
+
+    ColumnMapping getMapping() {
+        return mapping;
+    }
+
+    boolean readsColumn(int index) {
+        return mapping.usesColumn(index) || idCheck.readsColumn(index);
+    }
+
+    void acceptRow(Row row) throws IOException {
+        idCheck.checkRow(row, row.lineNumber());
+        if (mapping.isBanList()) {
+            acceptBanChange(row);
+        } else if (options.skipsMissingCells()) {
+            acceptPresentCells(row);
+        } else {
+            sink.acceptEdge(row.lineNumber(), getKey(row, keys[0]), getKey(row, keys[1]), getType(row, keys[1]));
+        }
+    }
+
+    void rejectRow(Row row, String reason) throws InputException {
+        sink.rejectRow(row.lineNumber(), reason);
+    }
+
+    /** Links the first cell that is present to the later ones, so a row without its source stays connected. */
+    private void acceptPresentCells(Row row) throws IOException {
+        String source = null;
+        for (KeyColumn column : keys) {
+            String key = getKey(row, column);
+            if (options.isMissing(key)) {
+                sink.countMissingCell();
+            } else if (sink.checkKey(row.lineNumber(), "column " + (column.index() + 1), key)) {
+                if (source == null) {
+                    source = key;
+                } else {
+                    sink.acceptEdge(row.lineNumber(), source, key, getType(row, column));
+                }
+            }
+        }
+    }
+
+    private void acceptBanChange(Row row) throws IOException {
+        String node = getKey(row, keys[0]);
+        Boolean isBanned = mapping.valueIndex() == ColumnMapping.NONE
+                ? Boolean.TRUE
+                : parseBoolean(row.getField(mapping.valueIndex()));
+        if (options.skipsMissingCells() && options.isMissing(node)) {
+            sink.countMissingCell();
+        } else if (isBanned == null) {
+            rejectRow(row, "column " + (mapping.valueIndex() + 1) + " must be true or false, yes or no, or 1 or 0");
+        } else {
+            checkPrefix(row, node, options);
+            sink.acceptBanChange(row.lineNumber(), new BanChange(node, isBanned, 0));
+        }
+    }
+
+    /** Beside prefixes for edges, a node without one of them may be the bare id of a node of those edges. */
+    static void checkPrefix(Row row, String node, InputOptions options) throws InputException {
+        if (!options.isBanList
+                && options.changesKeys()
+                && !options.isMissing(node)
+                && !(FieldShapes.isTypedKey(node) && options.hasPrefixOf(node))) {
+            throw new InputException(
+                    row.lineNumber(),
+                    "the prefixes of edges do not apply to a ban list, and the node '" + node + "' has none of them;"
+                            + " import the list first, in a run of its own, with --bans and any --node-prefix it needs");
+        }
+    }
+
+    private static String getKey(Row row, KeyColumn column) {
+        return column.createKey(row.getField(column.index()));
+    }
+
+    private @Nullable String getType(Row row, KeyColumn target) {
+        if (target.edgeType() != null) {
+            return target.edgeType();
+        }
+        String type = mapping.valueIndex() == ColumnMapping.NONE ? "" : row.getField(mapping.valueIndex());
+        return type.isEmpty() ? options.type : type;
+    }
+}

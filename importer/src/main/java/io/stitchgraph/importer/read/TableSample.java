@@ -1,0 +1,91 @@
+package io.stitchgraph.importer.read;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of a table in any format.
+ *
+ * @param rows the first data rows
+ * @param width the number of columns
+ * @param isMissing tells whether a cell is empty or a missing-value marker
+ */
+record TableSample(@Nullable Row header, List<Row> rows, int width, Predicate<String> isMissing) {
+    private static final int MAX_DESCRIBED_COLUMN_COUNT = 50;
+    private static final int MAX_DESCRIBED_FIELD_LENGTH = 40;
+
+    /** Returns the column's name, or "" without a header. */
+    String getName(int index) {
+        return header == null ? "" : header.getField(index);
+    }
+
+    List<String> getNames() {
+        return header == null ? List.of() : header.fields();
+    }
+
+    /** Returns the indexes of the columns whose names match. */
+    List<Integer> findColumns(Predicate<String> isMatch) {
+        return IntStream.range(0, width)
+                .filter(index -> isMatch.test(getName(index)))
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the column's values that are not missing. */
+    List<String> getValues(int index) {
+        return rows.stream()
+                .map(row -> row.getField(index))
+                .filter(isMissing.negate())
+                .toList();
+    }
+
+    /** Returns true if the column has values and all of them match. */
+    boolean hasOnly(int index, Predicate<String> isMatch) {
+        List<String> values = getValues(index);
+        return !values.isEmpty() && values.stream().allMatch(isMatch);
+    }
+
+    /** A column that is named just "device" may hold "mobile", and one named "email" may hold 0 or 1. */
+    boolean holdsCategories(int index) {
+        return getName(index).equalsIgnoreCase(ColumnNames.findKind(getName(index)))
+                && (hasOnly(index, FieldShapes::isFlag)
+                        || hasOnly(
+                                index,
+                                cell -> cell.chars().allMatch(value -> Character.isLetter(value) || value == ' ')));
+    }
+
+    String describeColumn(int index) {
+        return "column " + (index + 1) + (header == null ? "" : " (" + shortenField(getName(index)) + ")");
+    }
+
+    /** Returns each column's number, name and first value. */
+    String describeColumns() {
+        return IntStream.range(0, Math.min(width, MAX_DESCRIBED_COLUMN_COUNT))
+                        .mapToObj(index -> (index + 1)
+                                + (header == null ? "" : " " + shortenField(getName(index)))
+                                + (rows.isEmpty()
+                                        ? ""
+                                        : " [" + shortenField(rows.getFirst().getField(index)) + "]"))
+                        .collect(Collectors.joining(", "))
+                + (width > MAX_DESCRIBED_COLUMN_COUNT ? ", and " + (width - MAX_DESCRIBED_COLUMN_COUNT) + " more" : "");
+    }
+
+    long getStartLineNumber() {
+        return header != null
+                ? header.lineNumber()
+                : rows.isEmpty() ? 1 : rows.getFirst().lineNumber();
+    }
+
+    InputException createError(String message) {
+        return new InputException(getStartLineNumber(), message);
+    }
+
+    private static String shortenField(String field) {
+        return field.length() <= MAX_DESCRIBED_FIELD_LENGTH
+                ? field
+                : field.substring(0, MAX_DESCRIBED_FIELD_LENGTH) + "...";
+    }
+}
