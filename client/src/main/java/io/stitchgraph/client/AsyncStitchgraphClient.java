@@ -314,8 +314,8 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                 RequestEncoder.encodePartEnd(operationId, partNumber, edgeCount, receipts, digest, hasPendingBans));
     }
 
-    BatchGate createBatchGate() {
-        return new BatchGate(settings.timeoutNanos());
+    BatchLimiter createBatchGate() {
+        return new BatchLimiter(settings.timeoutNanos());
     }
 
     boolean allowsPlaceholders() {

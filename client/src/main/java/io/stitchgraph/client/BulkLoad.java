@@ -41,7 +41,7 @@ public final class BulkLoad {
     private final boolean allowsPlaceholdersByDefault;
     private final int maxConcurrentRequests;
     private final Semaphore requestPermits;
-    private final BatchGate gate;
+    private final BatchLimiter gate;
     /** Without these, all requests in flight would gather at the slowest shard. */
     private final Map<Integer, Semaphore> permitsByShard = new ConcurrentHashMap<>();
 

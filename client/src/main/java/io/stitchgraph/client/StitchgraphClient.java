@@ -208,7 +208,7 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
 
     /** Creates a writer with batches of up to maxBatchSize (1 to 10,000) edges. */
     public EdgeWriter createEdgeWriter(int maxBatchSize, int maxConcurrentRequests) {
-        BatchGate gate = async.createBatchGate();
+        BatchLimiter gate = async.createBatchGate();
         return new EdgeWriter(
                 edges -> gate.sendBatch(() -> async.writeEdges(edges)), maxBatchSize, maxConcurrentRequests);
     }

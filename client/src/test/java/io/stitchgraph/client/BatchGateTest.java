@@ -29,7 +29,7 @@ class BatchGateTest {
     }
 
     private CompletableFuture<Integer> sendSecondBatch(long timeoutNanos) {
-        var gate = new BatchGate(timeoutNanos);
+        var gate = new BatchLimiter(timeoutNanos);
         assertThat(gate.sendBatch(() -> first)).isNotDone();
         return gate.sendBatch(() -> CompletableFuture.completedFuture(2));
     }

@@ -1,11 +1,11 @@
 package io.stitchgraph.protocol;
 
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.operation.JobRunner;
+import io.stitchgraph.protocol.coordinator.JobRunner;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
-import io.stitchgraph.storage.EdgeStore;
+import io.stitchgraph.storage.edge.EdgeStore;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -16,7 +16,7 @@ record ActivityReporter(ServerContext context, LocalReplicas replicas, JobRunner
         if (context.platform().diskBudget().getMergeBudget().isPermitHeld()) {
             activities.add("full merge");
         }
-        if (context.snapshotGate().isJobRunning()) {
+        if (context.snapshotLimiter().isJobRunning()) {
             activities.add("snapshot write");
         }
         replicas.getShards().values().forEach(shard -> addShardActivities(shard, activities));
@@ -30,7 +30,7 @@ record ActivityReporter(ServerContext context, LocalReplicas replicas, JobRunner
 
     private void addShardActivities(ShardReplica shard, Set<String> activities) {
         shard.getReplica().addActivities(activities);
-        if (!shard.getAuditPosition().isLoaded()) {
+        if (!shard.getRecoveryPosition().isLoaded()) {
             activities.add("label restore");
         }
         EdgeStore store = shard.findEdgeStore();

@@ -13,8 +13,8 @@ import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.host.ReplicationHost;
-import io.stitchgraph.storage.DeltaBlock;
-import io.stitchgraph.storage.DeltaHistory;
+import io.stitchgraph.storage.history.DeltaBlock;
+import io.stitchgraph.storage.history.DeltaHistory;
 import java.util.function.Predicate;
 
 /**

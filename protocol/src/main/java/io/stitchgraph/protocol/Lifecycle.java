@@ -24,13 +24,14 @@ record Lifecycle(ServerContext context, LocalReplicas replicas) {
                 && view.getPlacement().servers().stream().anyMatch(server -> server.id() == context.serverId());
     }
 
-    /** Returns why stopping this server now would stop a group or its writes, or null. shortageIds lack room. */
+    /** Returns why stopping this server now would stop a group or its writes, or null. exhaustionIds lack room. */
     @Nullable
-    String findRestartBlocker(List<Integer> shortageIds) {
+    String findRestartBlocker(List<Integer> exhaustionIds) {
         for (Map.Entry<Integer, Replica> entry : getReplicas().entrySet()) {
             List<Integer> voterIds = entry.getValue().getVoters();
             List<Integer> peerIds = listAblePeers(entry.getValue()).stream()
-                    .filter(id -> !shortageIds.contains(id) && entry.getValue().isPeerIntact(id))
+                    .filter(id ->
+                            !exhaustionIds.contains(id) && entry.getValue().isPeerIntact(id))
                     .toList();
             if (voterIds.contains(context.serverId()) && peerIds.size() <= voterIds.size() / 2) {
                 return "%s would lose its majority: of its voters %s, the others that are ready, intact and have room are %s"

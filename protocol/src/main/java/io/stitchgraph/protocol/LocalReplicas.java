@@ -7,10 +7,10 @@ import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.message.AuditMessage;
-import io.stitchgraph.protocol.message.LineageMessage.Announcement;
-import io.stitchgraph.protocol.message.LineageMessage.Attestation;
 import io.stitchgraph.protocol.message.Messenger;
+import io.stitchgraph.protocol.message.RecoveryCheckMessage;
+import io.stitchgraph.protocol.message.RecoveryEpochsMessage.Announcement;
+import io.stitchgraph.protocol.message.RecoveryEpochsMessage.Attestation;
 import io.stitchgraph.protocol.message.ReleaseMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
@@ -117,16 +117,16 @@ final class LocalReplicas {
     }
 
     /** While the {@link ComparisonGate} is closed, the result only makes the root's audit wait. */
-    AuditMessage.Positions getAuditPositions() {
+    RecoveryCheckMessage.Positions getRecoveryPositions() {
         if (comparisonGate.isClosed()) {
-            return AuditMessage.Positions.createUnloaded(shards.keySet());
+            return RecoveryCheckMessage.Positions.createUnloaded(shards.keySet());
         }
-        return new AuditMessage.Positions(
+        return new RecoveryCheckMessage.Positions(
                 Math.max(
                         context.view().getLatestVersion(),
-                        context.view().getLineage().getId()),
+                        context.view().getRecoveryEpochs().getId()),
                 root == null ? 0 : root.getVersion(),
-                shards.values().stream().map(ShardReplica::getAuditPosition).toList());
+                shards.values().stream().map(ShardReplica::getRecoveryPosition).toList());
     }
 
     @Nullable
@@ -162,7 +162,7 @@ final class LocalReplicas {
     }
 
     Announcement createAnnouncement() {
-        return new Announcement(context.view().getLineage(), newestPlacement);
+        return new Announcement(context.view().getRecoveryEpochs(), newestPlacement);
     }
 
     Attestation createAttestation(int peerId) {
@@ -207,9 +207,9 @@ final class LocalReplicas {
                 shards.values().stream().flatMapToLong(ShardReplica::streamKnownVersions));
     }
 
-    /** The lineage takes effect at once, and is durable no later than any placement that belongs to it. */
-    void adoptLineage(Announcement announcement) {
-        context.view().setLineage(announcement.lineage());
+    /** The history takes effect at once, and is durable no later than any placement that belongs to it. */
+    void adoptRecoveryEpochs(Announcement announcement) {
+        context.view().setRecoveryEpochs(announcement.recoveryEpochs());
         Announcement content = createAnnouncement();
         worker.execute(() -> placementFile.writeContent(content));
         handlePlacement(announcement.placement());
@@ -301,7 +301,7 @@ final class LocalReplicas {
                 .setMembership(new Membership(placement.epoch(), memberIds, removedIds, this::encodeRefusal));
     }
 
-    /** A diverged server gives no frame, so that nobody joins its lineage. */
+    /** A diverged server gives no frame, so that nobody joins its history. */
     private byte[] encodeRefusal(int peerId) {
         return context.view().getDivergence() != null
                 ? new byte[0]

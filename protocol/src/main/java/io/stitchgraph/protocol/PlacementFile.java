@@ -7,21 +7,21 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.Platform;
-import io.stitchgraph.protocol.message.Lineage;
-import io.stitchgraph.protocol.message.LineageMessage.Announcement;
+import io.stitchgraph.protocol.message.RecoveryEpochsMessage.Announcement;
+import io.stitchgraph.protocol.metadata.RecoveryEpochs;
 import io.stitchgraph.protocol.placement.Placement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest placement that a server knows, and the lineage that it belongs to. It is bound to the server, because an
+ * The newest placement that a server knows, and the history that it belongs to. It is bound to the server, because an
  * older one of a peer would make the server stop the replicas that it has received since. Calls block.
  */
 final class PlacementFile {
     static final String NAME = "placement";
     private static final Logger LOGGER = LoggerFactory.getLogger(PlacementFile.class);
     private static final int UNBOUND_FORMAT_VERSION = 1;
-    private static final int LAST_FORMAT_VERSION_WITHOUT_LINEAGE = 2;
+    private static final int LAST_FORMAT_VERSION_WITHOUT_RECOVERY_EPOCHS = 2;
     private static final int FORMAT_VERSION = 3;
 
     private final Directory directory;
@@ -37,17 +37,19 @@ final class PlacementFile {
         try {
             Announcement stored = readStored(/* acceptsUnbound= */ false);
             // The configuration may have newer addresses for the founding servers.
-            return stored.placement().epoch() == 0 ? new Announcement(stored.lineage(), foundingPlacement) : stored;
+            return stored.placement().epoch() == 0
+                    ? new Announcement(stored.recoveryEpochs(), foundingPlacement)
+                    : stored;
         } catch (CorruptDataException damage) {
             LOGGER.warn("The placement is fetched from the other servers: {}", damage.getMessage());
-            return new Announcement(Lineage.INITIAL, foundingPlacement);
+            return new Announcement(RecoveryEpochs.INITIAL, foundingPlacement);
         }
     }
 
     void writeContent(Announcement content) {
         var writer = new ByteWriter().writeLong(binding);
         content.placement().encode(writer);
-        content.lineage().encode(writer);
+        content.recoveryEpochs().encode(writer);
         CheckedFiles.writeFile(directory, NAME, FORMAT_VERSION, writer.toByteArray());
     }
 
@@ -57,18 +59,18 @@ final class PlacementFile {
         try {
             content = readStored(/* acceptsUnbound= */ true);
         } catch (CorruptDataException _) {
-            content = new Announcement(Lineage.INITIAL, foundingPlacement);
+            content = new Announcement(RecoveryEpochs.INITIAL, foundingPlacement);
         }
         writeContent(content);
     }
 
-    /** Rewrites the file unless it is intact and has the epoch and the lineage of expected. Returns whether it did. */
+    /** Rewrites the file unless it is intact and has the epoch and the history of expected. Returns whether it did. */
     boolean repairFile(Announcement expected) {
         boolean isIntact;
         try {
             Announcement stored = readStored(/* acceptsUnbound= */ false);
             isIntact = stored.placement().epoch() == expected.placement().epoch()
-                    && stored.lineage().equals(expected.lineage());
+                    && stored.recoveryEpochs().equals(expected.recoveryEpochs());
         } catch (CorruptDataException _) {
             isIntact = false;
         }
@@ -86,9 +88,9 @@ final class PlacementFile {
         }
         Placement placement = Placement.decode(reader);
         return new Announcement(
-                content.formatVersion() > LAST_FORMAT_VERSION_WITHOUT_LINEAGE
-                        ? Lineage.decode(reader)
-                        : Lineage.INITIAL,
+                content.formatVersion() > LAST_FORMAT_VERSION_WITHOUT_RECOVERY_EPOCHS
+                        ? RecoveryEpochs.decode(reader)
+                        : RecoveryEpochs.INITIAL,
                 placement);
     }
 }

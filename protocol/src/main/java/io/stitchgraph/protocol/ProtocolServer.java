@@ -18,35 +18,36 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.PlacementGossip;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.coordinator.JobRunner;
+import io.stitchgraph.protocol.coordinator.OperationFollower;
+import io.stitchgraph.protocol.coordinator.OperationJob;
 import io.stitchgraph.protocol.gateway.Gateway;
 import io.stitchgraph.protocol.job.JobHost;
-import io.stitchgraph.protocol.job.JobMessage;
+import io.stitchgraph.protocol.job.WorkerPlanner;
 import io.stitchgraph.protocol.link.FrameRouter;
 import io.stitchgraph.protocol.load.BulkLoads;
-import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.ComparisonMessage;
-import io.stitchgraph.protocol.message.GatewayOperation;
-import io.stitchgraph.protocol.message.LineageMessage.Announcement;
+import io.stitchgraph.protocol.message.GatewayRequest;
+import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.JobMessage;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.MonitorMessage;
-import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.RankingMessage;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
+import io.stitchgraph.protocol.message.RecoveryCheckMessage;
+import io.stitchgraph.protocol.message.RecoveryEpochsMessage.Announcement;
 import io.stitchgraph.protocol.message.ReleaseMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
-import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.monitor.ServerMonitor;
-import io.stitchgraph.protocol.operation.JobRunner;
-import io.stitchgraph.protocol.operation.OperationFollower;
-import io.stitchgraph.protocol.operation.OperationJob;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
@@ -55,7 +56,7 @@ import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.host.ReplicationHost;
-import io.stitchgraph.storage.EdgeStore;
+import io.stitchgraph.storage.edge.EdgeStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -77,9 +78,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final PlacementGossip gossip;
     private final Gateway gateway;
     private final LocalReplicas replicas;
-    private final LineageGate lineageGate;
+    private final RecoveryEpochsFilter recoveryEpochsFilter;
     private final ServerMonitor monitor;
-    private final CatchUpGate catchUpGate;
+    private final CatchUpBarrier catchUpBarrier;
     private final JobRunner jobs;
     private final JobHost jobHost;
 
@@ -98,7 +99,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 messenger,
                 new ClusterView(serverId, settings, stored.placement()),
                 new long[Counter.values().length]);
-        context.view().setLineage(stored.lineage());
+        context.view().setRecoveryEpochs(stored.recoveryEpochs());
         host = ReplicationHost.open(platform, this::sendReplication, serverId, isFounding, settings.checkpointBytes());
         router.setRouteChangeListener(host::handleRouteChange);
         rootLink = new RootLink(context, this::handleVersionUpdate, this::handleRootRouteChange);
@@ -107,9 +108,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
-        lineageGate = new LineageGate(context, replicas);
-        messenger.setGate(lineageGate);
-        catchUpGate = new CatchUpGate(context, replicas.getShards().values());
+        recoveryEpochsFilter = new RecoveryEpochsFilter(context, replicas);
+        messenger.setFilter(recoveryEpochsFilter);
+        catchUpBarrier = new CatchUpBarrier(context, replicas.getShards().values());
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
         jobHost = new JobHost(
@@ -118,7 +119,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 messenger,
                 context.view()::hasChecks,
                 monitor::getFreeMemoryBytes,
-                assignment -> assignment.needsReassignment(context.view()));
+                assignment -> WorkerPlanner.needsReassignment(context.view(), assignment));
         jobs.registerJob(
                 OperationKind.LOAD,
                 new BulkLoads(context, gateway, jobHost, replicas::getShard, monitor::getFreeMemoryBytes));
@@ -127,7 +128,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 AuditJob.registerPrograms(
                         jobHost, new AuditSource(context, this::findServingShard, gateway::readSummary)));
         context.view()
-                .addAvoidanceListener(() -> replicas.getShards().values().forEach(ShardReplica::handleAvoidanceChange));
+                .addExclusionListener(() -> replicas.getShards().values().forEach(ShardReplica::handleExclusionChange));
     }
 
     /**
@@ -156,7 +157,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
      * none promotes it to a voter.
      */
     public void setWarmingUp(boolean isWarmingUp) {
-        catchUpGate.setWarmingUp(isWarmingUp);
+        catchUpBarrier.setWarmingUp(isWarmingUp);
     }
 
     /** While this is true, leadership, relaying and reads leave this server. It still answers what it receives. */
@@ -246,15 +247,16 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case WitnessMessage answer -> callShard(answer.shardId(), shard -> shard.handleWitnessMessage(answer));
             case ComparisonMessage comparison ->
                 callShard(comparison.shardId(), shard -> shard.handleComparison(senderId, comparison));
-            case AuditMessage audit -> handleAuditMessage(senderId, audit);
+            case RecoveryCheckMessage audit -> handleRecoveryCheckMessage(senderId, audit);
             case RankingMessage.Query query ->
                 callShard(query.request().shardId(), shard -> shard.handleRankingRequest(senderId, query.request()));
             case RankingMessage.Answer answer -> callRoot(root -> root.handleRankingResult(answer.result()));
             case JobMessage job -> jobHost.handleMessage(senderId, job);
             case MonitorMessage monitoring -> monitor.handleMessage(senderId, monitoring);
             case StreamMessage stream -> handleStreamMessage(senderId, stream);
-            case RootCommand.SetPlacement change -> lineageGate.handlePlacement(senderId, change.placement());
-            case Announcement applied when senderId == context.serverId() -> lineageGate.handleRootLineage(applied);
+            case RootCommand.SetPlacement change -> recoveryEpochsFilter.handlePlacement(senderId, change.placement());
+            case Announcement applied
+            when senderId == context.serverId() -> recoveryEpochsFilter.handleRootRecoveryEpochs(applied);
             case ReleaseMessage release -> replicas.handleRelease(senderId, release);
             case RootCommand command -> callRoot(root -> root.handleCommand(command));
             case ShardUpdate update -> callShard(update.shardId(), shard -> shard.handleUpdate(update));
@@ -278,39 +280,40 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case StreamMessage.Forward forward -> rootLink.sendCommandDirectly(forward.command());
             case StreamMessage.Deliver deliver -> context.send(deliver.gatewayId(), deliver.response());
             case StreamMessage.ClusterOverview overview -> rootLink.handleOverview(overview);
-            case StreamMessage.Ledger ledger -> {
-                rootLink.handleLedger(ledger);
-                gateway.handleNewLedger();
+            case StreamMessage.Metadata metadata -> {
+                rootLink.handleMetadata(metadata);
+                gateway.handleNewMetadata();
             }
             case StreamMessage.FetchPlacement fetch -> {
-                lineageGate.handlePlacementFetch(senderId, fetch);
+                recoveryEpochsFilter.handlePlacementFetch(senderId, fetch);
                 gossip.handleFetch(senderId, fetch);
             }
         }
     }
 
-    private void handleAuditMessage(int senderId, AuditMessage message) {
+    private void handleRecoveryCheckMessage(int senderId, RecoveryCheckMessage message) {
         switch (message) {
-            case AuditMessage.Suspension suspension ->
+            case RecoveryCheckMessage.Suspension suspension ->
                 context.view().setSuspension(suspension.groupId(), suspension.reason(), context.getNanoTime());
-            case AuditMessage.FetchOutcomes fetch ->
-                callRoot(root -> root.handleFetchOutcomes(senderId, fetch.shardId()));
-            case AuditMessage.Outcomes outcomes ->
-                callShard(outcomes.update().shardId(), shard -> shard.handleAuditOutcomes(outcomes));
-            case AuditMessage.FetchPositions fetch -> {
+            case RecoveryCheckMessage.FetchAssignments fetch ->
+                callRoot(root -> root.handleFetchAssignments(senderId, fetch.shardId()));
+            case RecoveryCheckMessage.Assignments assignments ->
+                callShard(assignments.update().shardId(), shard -> shard.handleFetchedAssignments(assignments));
+            case RecoveryCheckMessage.FetchPositions fetch -> {
                 context.view().observeVersion(fetch.rootVersion());
-                context.send(senderId, replicas.getAuditPositions());
+                context.send(senderId, replicas.getRecoveryPositions());
             }
-            case AuditMessage.Positions positions -> callRoot(root -> root.handleAuditPositions(senderId, positions));
+            case RecoveryCheckMessage.Positions positions ->
+                callRoot(root -> root.handleRecoveryPositions(senderId, positions));
         }
     }
 
     private void handleCall(Caller caller, CallRequest request) {
         ShardReplica shard = findServingShard(request.groupId());
         RootReplica root = replicas.getRoot();
-        if (request.operation() instanceof GatewayOperation.FindRepeats search) {
+        if (request.groupRequest() instanceof GatewayRequest.FindRepeats search) {
             gateway.answerRepeatSearch(caller, search);
-        } else if (request.operation() instanceof GatewayOperation.UnresolvedAppend append
+        } else if (request.groupRequest() instanceof GatewayRequest.UnresolvedAppend append
                 && shard != null
                 && shard.getReplica().isLeader()) {
             gateway.resolveAppend(
@@ -318,14 +321,15 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                     append,
                     resolved -> handleCall(caller, new CallRequest(request.callId(), request.groupId(), resolved)));
         } else if (shard != null) {
-            shard.handleCall(caller, request.operation());
-        } else if (root != null && request.operation() instanceof Operation.ChangePlacement(PlacementChange change)) {
+            shard.handleCall(caller, request.groupRequest());
+        } else if (root != null
+                && request.groupRequest() instanceof GroupRequest.ChangePlacement(PlacementChange change)) {
             root.changePlacement(caller, change);
-        } else if (root != null && request.operation() instanceof Operation.ChangeRestore change) {
+        } else if (root != null && request.groupRequest() instanceof GroupRequest.ChangeRestore change) {
             root.changeRestore(caller, change.step());
-        } else if (root != null && request.operation() instanceof StageOperation.ForRoot call) {
+        } else if (root != null && request.groupRequest() instanceof StageRequest.ForRoot call) {
             root.changeStage(caller, call);
-        } else if (root != null && request.operation() instanceof Operation.ManageOperations call) {
+        } else if (root != null && request.groupRequest() instanceof GroupRequest.ManageOperations call) {
             root.manageOperations(caller, call.request());
         } else {
             caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
@@ -349,7 +353,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         replicas.getShards().values().forEach(ShardReplica::handleRootRouteChange);
     }
 
-    /** Peers of the same lineage would wait for the longer log that a diverged server reports, and never passes on. */
+    /** Peers of the same history would wait for the longer log that a diverged server reports, and never passes on. */
     private void sendReplication(int destinationId, ByteWriter payload) {
         if (!isSuspended() && !context.view().isPermanentlyDiverged()) {
             messenger.sendReplication(destinationId, payload);

@@ -6,9 +6,9 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.link.FrameRouter;
-import io.stitchgraph.protocol.message.RestoreState;
-import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.message.ResourceExhaustion;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.monitor.ServerMonitor;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
@@ -52,20 +52,20 @@ record StatusReporter(
         monitor.addGauges(gauges);
         gauges.put("indirect_peers", router.countIndirectPeers());
         ClusterView view = context.view();
-        Shortage shortage = view.getShortage();
+        ResourceExhaustion exhaustion = view.getExhaustion();
         Placement placement = view.getPlacement();
         StreamMessage.ClusterOverview overview = view.getOverview();
         List<ServerStatus.LargeComponent> largestComponents = overview.largestComponents().stream()
-                .filter(_ -> view.getLedger().coversVersion(view.getLatestVersion()))
+                .filter(_ -> view.getMetadata().coversVersion(view.getLatestVersion()))
                 .map(component -> new ServerStatus.LargeComponent(
-                        view.getLedger().content().formatComponentId(component.label()),
+                        view.getMetadata().content().formatComponentId(component.label()),
                         component.size(),
                         component.bannedCount()))
                 .toList();
-        RestoreState restore = view.getLedger().content().restore();
+        RestoreState restore = view.getMetadata().content().restore();
         gauges.put("restore_in_progress", restore == null ? 0L : 1L);
         var lifecycle = new Lifecycle(context, replicas);
-        String groupBlocker = lifecycle.findRestartBlocker(monitor.listToleratedShortageIds());
+        String groupBlocker = lifecycle.findRestartBlocker(monitor.listToleratedExhaustionIds());
         return new ServerStatus(
                 context.serverId(),
                 lifecycle.isInService()
@@ -73,12 +73,12 @@ record StatusReporter(
                         && localReplicas.stream().allMatch(replica -> replica.waitReason() == null),
                 groupBlocker != null ? groupBlocker : router.findRestartBlocker(),
                 view.getLatestVersion(),
-                view.getLedger().content().getOldestVersion(),
+                view.getMetadata().content().getOldestVersion(),
                 placement.epoch(),
                 placement.servers(),
                 monitor.getStates(),
                 view.getAvoidedIds(),
-                shortage == null ? describeWriteStall() : shortage.formatRefusal(),
+                exhaustion == null ? describeWriteStall() : exhaustion.formatRefusal(),
                 describeGroup(Placement.ROOT),
                 IntStream.range(0, placement.shards().size())
                         .mapToObj(this::describeGroup)

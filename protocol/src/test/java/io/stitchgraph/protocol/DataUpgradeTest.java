@@ -7,7 +7,7 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.delta.DeltaWriter;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.storage.DeltaBlock;
+import io.stitchgraph.storage.history.DeltaBlock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

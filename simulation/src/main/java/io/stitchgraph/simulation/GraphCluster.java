@@ -9,7 +9,7 @@ import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.HandoverState;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
-import io.stitchgraph.protocol.operation.OperationJob;
+import io.stitchgraph.protocol.coordinator.OperationJob;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.testkit.Scheduler;
 import io.stitchgraph.testkit.SimulatedCluster;

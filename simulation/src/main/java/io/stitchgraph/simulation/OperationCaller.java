@@ -5,8 +5,8 @@ import static io.stitchgraph.simulation.ViolationError.checkThat;
 
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.operation.OperationRecord;
-import io.stitchgraph.protocol.operation.OperationService;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import java.time.Duration;
 import java.util.Optional;

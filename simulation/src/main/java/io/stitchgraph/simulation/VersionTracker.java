@@ -4,7 +4,7 @@ import static io.stitchgraph.simulation.ViolationError.checkThat;
 
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
-import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
+import io.stitchgraph.protocol.metadata.VersionGap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -97,9 +97,9 @@ final class VersionTracker {
         recordVersion(observedVersions, timeNanos, version);
         Map.Entry<Long, Long> range = readableRanges.floorEntry(version);
         Long nextStart = readableRanges.higherKey(version);
-        if (version - range.getValue() < SkipVersions.MIN_DISTANCE) {
+        if (version - range.getValue() < VersionGap.MIN_DISTANCE) {
             readableRanges.merge(range.getKey(), version, Math::max);
-        } else if (nextStart != null && nextStart - version < SkipVersions.MIN_DISTANCE) {
+        } else if (nextStart != null && nextStart - version < VersionGap.MIN_DISTANCE) {
             readableRanges.put(version, readableRanges.remove(nextStart));
         } else {
             readableRanges.put(version, version);

@@ -159,7 +159,7 @@ class AbandonedHistoryTest {
         checkService(script, FOUR_IDS);
     }
 
-    /** The late server has no lost version, so it joins the lineage, with a log that ends in the highest term. */
+    /** The late server has no lost version, so it joins the history, with a log that ends in the highest term. */
     @Test
     void electsNoReplicaThatLacksCommittedEntries() {
         var script = new ScriptedCluster(1, 5, 1);

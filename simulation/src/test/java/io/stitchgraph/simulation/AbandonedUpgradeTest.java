@@ -38,7 +38,7 @@ class AbandonedUpgradeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void joinsNoLineageOfAbandonedDirectory(boolean startsTogether) {
+    void joinsNoRecoveryEpochsOfAbandonedDirectory(boolean startsTogether) {
         Runnable abandonedDirectory = abandonHistory(() -> {
             var abandonedClient = new RecordingClient(script.cluster);
             for (int index = 0; index < 60; index++) {
@@ -166,7 +166,7 @@ class AbandonedUpgradeTest {
     }
 
     @Test
-    void joinsNoLineageOfMemberWithSameTermsThatStartsFirst() {
+    void joinsNoRecoveryEpochsOfMemberWithSameTermsThatStartsFirst() {
         checkUpgradeThatAbandonedMemberStarts(() -> {
             restoreDisks(script, copyDisks(script, FOUNDER_IDS));
             script.cluster.waitUntilReady();

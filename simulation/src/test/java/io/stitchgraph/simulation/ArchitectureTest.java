@@ -59,7 +59,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"core", "storage", "replication"})
+    @ValueSource(strings = {"core", "storage", "replication", "protocol"})
     void hasNoPackageCycle(String module) {
         slices().matching("io.stitchgraph.(**)").should().beFreeOfCycles().check(importModule(module));
     }

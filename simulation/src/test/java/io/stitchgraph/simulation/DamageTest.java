@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.api.ServerStatus;
-import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.testkit.DiskEditor;
 import java.time.Duration;
@@ -154,7 +154,7 @@ class DamageTest {
     void repairsNewLabelFile(boolean isDeleted) {
         var load = new ScriptedLoad(script, "new", "account:0");
         load.stageNodes();
-        StageOperation.Switch request = load.prepareSwitch(load.pauseReports(1000));
+        StageRequest.Switch request = load.prepareSwitch(load.pauseReports(1000));
         DiskEditor editor = editDisk(script.getFollowerIds(0).getFirst());
         damageNextLabelFile(editor, editor.listPaths(LABEL_FILE), isDeleted);
         load.sendSwitch(request);

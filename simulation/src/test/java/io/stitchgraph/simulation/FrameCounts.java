@@ -3,9 +3,9 @@ package io.stitchgraph.simulation;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
-import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.replication.message.Heartbeat;
 import io.stitchgraph.replication.message.Message.AppendRequest;
@@ -42,9 +42,9 @@ final class FrameCounts {
     private void addType(Message message, Set<String> types) {
         switch (message) {
             case CallRequest request -> {
-                String type = request.operation() instanceof Operation.Lookup lookup && lookup.isSummary()
+                String type = request.groupRequest() instanceof GroupRequest.Lookup lookup && lookup.isSummary()
                         ? "SummaryLookup"
-                        : request.operation().getClass().getSimpleName();
+                        : request.groupRequest().getClass().getSimpleName();
                 typesByCallId.put(request.callId(), type);
                 types.add(type);
             }

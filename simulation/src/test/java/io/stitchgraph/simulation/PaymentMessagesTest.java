@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.message.CallRequest;
-import io.stitchgraph.protocol.message.GatewayOperation.FindRepeats;
-import io.stitchgraph.protocol.message.GatewayOperation.UnresolvedAppend;
+import io.stitchgraph.protocol.message.GatewayRequest.FindRepeats;
+import io.stitchgraph.protocol.message.GatewayRequest.UnresolvedAppend;
+import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
-import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
@@ -29,7 +29,7 @@ final class PaymentMessagesTest {
 
     private record Sent(int senderId, int receiverId, Message message) {
         boolean isCall(Class<?> operationClass) {
-            return message instanceof CallRequest request && operationClass.isInstance(request.operation());
+            return message instanceof CallRequest request && operationClass.isInstance(request.groupRequest());
         }
     }
 
@@ -71,7 +71,7 @@ final class PaymentMessagesTest {
         assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
 
         assertThat(listCallerIds(UnresolvedAppend.class)).containsExactly(gatewayId);
-        assertThat(listCallerIds(Operation.Lookup.class)).isEmpty();
+        assertThat(listCallerIds(GroupRequest.Lookup.class)).isEmpty();
     }
 
     @Test
@@ -80,18 +80,18 @@ final class PaymentMessagesTest {
 
         assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(5);
 
-        assertThat(listCallerIds(Operation.Lookup.class)).contains(remoteLeaderId);
-        assertThat(listCallerIds(Operation.Append.class)).isEmpty();
+        assertThat(listCallerIds(GroupRequest.Lookup.class)).contains(remoteLeaderId);
+        assertThat(listCallerIds(GroupRequest.Append.class)).isEmpty();
     }
 
     @Test
     void gatewayResolvesTheSourceIfTheLeaderCannot() {
         createComponentOfRemoteAccount();
-        isDropped = sent -> sent.senderId() == remoteLeaderId && sent.isCall(Operation.Lookup.class);
+        isDropped = sent -> sent.senderId() == remoteLeaderId && sent.isCall(GroupRequest.Lookup.class);
 
         assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(5);
 
-        assertThat(listCallerIds(Operation.Append.class)).contains(gatewayId);
+        assertThat(listCallerIds(GroupRequest.Append.class)).contains(gatewayId);
     }
 
     @Test
@@ -104,13 +104,13 @@ final class PaymentMessagesTest {
         assertThat(sentMessages)
                 .filteredOn(sent -> sent.isCall(UnresolvedAppend.class))
                 .hasSize(1);
-        assertThat(listCallerIds(Operation.Append.class)).as("probes").contains(gatewayId);
+        assertThat(listCallerIds(GroupRequest.Append.class)).as("probes").contains(gatewayId);
     }
 
     @Test
     void sendsLostEdgesAgainAfterAProbe() {
         isDropped = sent -> sent.isCall(UnresolvedAppend.class)
-                && listCallerIds(Operation.Append.class).isEmpty();
+                && listCallerIds(GroupRequest.Append.class).isEmpty();
 
         assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
 
@@ -187,7 +187,7 @@ final class PaymentMessagesTest {
         script.runFor(FLUSH_DELAY);
 
         assertThat(writePayment(remoteAccount, edge).size()).isEqualTo(3);
-        assertThat(listCallerIds(Operation.Lookup.class)).isEmpty();
+        assertThat(listCallerIds(GroupRequest.Lookup.class)).isEmpty();
 
         writeBan(localAccount);
         assertThat(writePayment(remoteAccount, edge).banned()).isFalse();

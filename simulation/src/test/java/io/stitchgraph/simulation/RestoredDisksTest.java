@@ -86,7 +86,7 @@ class RestoredDisksTest {
         }
     }
 
-    /** The root needs the old disk's report, and that disk has neither the current lineage nor a root log to compare. */
+    /** The root needs the old disk's report, and that disk has neither the current history nor a root log to compare. */
     @Test
     void recoversWithOldDiskFromBeforeItsServerJoinedRoot() {
         var script = new ScriptedCluster(1, 4, 4);

@@ -13,15 +13,15 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.gateway.Gateway;
-import io.stitchgraph.protocol.gateway.StageCalls;
-import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.protocol.gateway.upload.StageCalls;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
-import io.stitchgraph.protocol.operation.OperationService;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.PartEnd;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -136,7 +136,7 @@ final class ScriptedLoad {
     }
 
     /** Appends the deferred records for the live component as it is now, and returns the switch at version. */
-    StageOperation.Switch prepareSwitch(long version) {
+    StageRequest.Switch prepareSwitch(long version) {
         Components.NodeState live = script.readNode(getCoordinatorId(), liveKey);
         long label = Long.parseLong(
                 Objects.requireNonNull(live.componentId()).replaceAll("^c|-.*", ""), Character.MAX_RADIX);
@@ -152,10 +152,10 @@ final class ScriptedLoad {
         });
         var changes = new StitcherSwitch(
                 LongList.of(label), List.of(new StitcherSwitch.Component(label, summary)), PATH_LENGTH, 0);
-        return new StageOperation.Switch(stageId, version, chunkCounts.clone(), changes, Map.of());
+        return new StageRequest.Switch(stageId, version, chunkCounts.clone(), changes, Map.of());
     }
 
-    Call<OptionalLong> sendSwitch(StageOperation.Switch request) {
+    Call<OptionalLong> sendSwitch(StageRequest.Switch request) {
         return callStages((calls, callback) -> calls.switchLabels(request, () -> false, callback));
     }
 

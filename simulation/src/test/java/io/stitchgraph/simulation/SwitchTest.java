@@ -13,7 +13,7 @@ import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadMode;
-import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.testkit.DiskEditor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,7 +49,7 @@ class SwitchTest {
         long pausedVersion = load.pauseReports(1000);
         Call<Components> beforeChunks = script.sendEdge(otherId, "new:7", "held:0");
         script.runFor(Duration.ofMillis(50));
-        StageOperation.Switch request = load.prepareSwitch(pausedVersion);
+        StageRequest.Switch request = load.prepareSwitch(pausedVersion);
         Call<BanResult> afterChunks = script.client.writeBans(otherId, List.of("new:9"), true, 5000);
         script.runFor(Duration.ofMillis(50));
         assertThat(beforeChunks.isDone() || afterChunks.isDone()).isFalse();
@@ -69,7 +69,7 @@ class SwitchTest {
     @Test
     void refusesAMovedVersionAndAcceptsALaterRound() {
         load.stageNodes();
-        StageOperation.Switch request = load.prepareSwitch(load.pauseReports(100));
+        StageRequest.Switch request = load.prepareSwitch(load.pauseReports(100));
         script.writeEdge(otherId, LIVE_KEY, "live:2");
 
         assertThat(load.sendSwitch(request).getResult()).isEmpty();
@@ -82,7 +82,7 @@ class SwitchTest {
         load.stageNodes();
         IntStream.range(0, 200).forEach(index -> script.writeEdge(0, LIVE_KEY + index, "filler"));
         assertThat(countChunkFiles()).isPositive();
-        StageOperation.Switch request = load.prepareSwitch(load.pauseReports(0));
+        StageRequest.Switch request = load.prepareSwitch(load.pauseReports(0));
         load.cancelOperation();
 
         assertThat(load.sendSwitch(request).getErrorCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);

@@ -105,7 +105,7 @@ public final class TrafficMeter {
     }
 
     /** Sets the servers that receive requests. Initially all do. */
-    void setGatewayIds(List<Integer> serverIds) {
+    void setFilterwayIds(List<Integer> serverIds) {
         gatewayIds = serverIds;
     }
 

@@ -1,7 +1,7 @@
 package io.stitchgraph.core.delta;
 
 import io.stitchgraph.core.Labels;
-import io.stitchgraph.core.NodeFacts;
+import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
@@ -98,7 +98,7 @@ public final class ChangeDigest {
      * will exist: one of the digests holds its creation. If this match is not that record, then the real one is a
      * second match, and fails the attempt.
      */
-    public boolean advanceFacts(NodeFacts facts) {
+    public boolean advanceFacts(LookupResult facts) {
         long newLabel = labelsByKeyHash.get(shortenHash(facts.keyHash));
         if (newLabel != UNCHANGED) {
             if (newLabel == Labels.NONE || facts.label != Labels.NONE || !facts.willExist) {

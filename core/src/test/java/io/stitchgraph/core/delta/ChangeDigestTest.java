@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.Labels;
-import io.stitchgraph.core.NodeFacts;
+import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.ShardDeltas;
 import io.stitchgraph.core.TestGraph;
@@ -29,7 +29,7 @@ final class ChangeDigestTest {
         graph.changeBan("e", true);
         commitVersion();
 
-        NodeFacts facts = readFacts("a", 1);
+        LookupResult facts = readFacts("a", 1);
 
         assertThat(advanceFacts(facts, 3)).isTrue();
         assertThat(facts.label).isEqualTo(graph.getLabel("c"));
@@ -41,7 +41,7 @@ final class ChangeDigestTest {
     void findsNewNodeOnlyIfItMustExist() {
         graph.addEdge("a", "b");
         commitVersion();
-        NodeFacts written = readFacts("a", 0);
+        LookupResult written = readFacts("a", 0);
         written.willExist = true;
 
         assertThat(advanceFacts(written, 1)).isTrue();
@@ -69,8 +69,8 @@ final class ChangeDigestTest {
             String key = "k" + random.nextInt(keyCount);
             int fromVersion = random.nextInt(75);
             int toVersion = fromVersion + 1 + random.nextInt(5);
-            NodeFacts facts = readFacts(key, fromVersion);
-            NodeFacts expected = readFacts(key, toVersion);
+            LookupResult facts = readFacts(key, fromVersion);
+            LookupResult expected = readFacts(key, toVersion);
             boolean isCreated = facts.label == Labels.NONE && expected.label != Labels.NONE;
             facts.willExist = expected.label != Labels.NONE && random.nextBoolean();
             if (advanceFacts(facts, toVersion)) {
@@ -89,8 +89,8 @@ final class ChangeDigestTest {
                 new ByteReader(ChangeDigest.encode(deltas, graph.partitioner).toByteArray())));
     }
 
-    private NodeFacts readFacts(String key, long version) {
-        var facts = new NodeFacts(graph.partitioner.hashKey(key.getBytes(UTF_8)));
+    private LookupResult readFacts(String key, long version) {
+        var facts = new LookupResult(graph.partitioner.hashKey(key.getBytes(UTF_8)));
         TestGraph.Node node = graph.findNode(key, version);
         facts.version = version;
         facts.label = node.label();
@@ -99,11 +99,11 @@ final class ChangeDigestTest {
         return facts;
     }
 
-    private boolean advanceFacts(NodeFacts facts, int version) {
+    private boolean advanceFacts(LookupResult facts, int version) {
         return digests.subList((int) facts.version, version).stream().allMatch(digest -> digest.advanceFacts(facts));
     }
 
-    private static List<Object> describeFacts(NodeFacts facts) {
+    private static List<Object> describeFacts(LookupResult facts) {
         return facts.summary == null
                 ? List.of(facts.label, facts.banned)
                 : List.of(facts.label, facts.banned, facts.summary.size(), facts.summary.bannedCount());

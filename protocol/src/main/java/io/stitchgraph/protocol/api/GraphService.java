@@ -2,7 +2,6 @@ package io.stitchgraph.protocol.api;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
-import io.stitchgraph.protocol.operation.OperationService;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

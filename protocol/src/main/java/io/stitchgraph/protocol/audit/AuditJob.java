@@ -7,12 +7,13 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.job.Assignment;
+import io.stitchgraph.protocol.coordinator.OperationJob;
 import io.stitchgraph.protocol.job.Job;
-import io.stitchgraph.protocol.job.JobFailure;
 import io.stitchgraph.protocol.job.JobHost;
-import io.stitchgraph.protocol.job.JobKind;
-import io.stitchgraph.protocol.operation.OperationJob;
+import io.stitchgraph.protocol.job.WorkerPlanner;
+import io.stitchgraph.protocol.job.model.Assignment;
+import io.stitchgraph.protocol.job.model.JobFailure;
+import io.stitchgraph.protocol.job.model.JobKind;
 import io.stitchgraph.protocol.operation.OperationResult;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -83,7 +84,7 @@ public final class AuditJob implements OperationJob {
     }
 
     private void startJobs() {
-        List<Assignment> shards = Assignment.assignShards(view, failedServerIds);
+        List<Assignment> shards = WorkerPlanner.assignShards(view, failedServerIds);
         List<Assignment> otherReplicas = new ArrayList<>();
         uncheckedReplicaCount = 0;
         for (Assignment shard : shards) {

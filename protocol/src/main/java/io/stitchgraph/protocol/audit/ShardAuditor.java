@@ -19,7 +19,7 @@ import io.stitchgraph.protocol.restitch.VertexLookup;
 import io.stitchgraph.protocol.restitch.VertexSums;
 import io.stitchgraph.protocol.restitch.Vertices;
 import io.stitchgraph.protocol.shard.ShardReplica;
-import io.stitchgraph.storage.EdgeSnapshot;
+import io.stitchgraph.storage.edge.EdgeSnapshot;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.stitchgraph.protocol.cluster;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
-import io.stitchgraph.protocol.message.Avoidance;
 import io.stitchgraph.protocol.message.Capacity;
-import io.stitchgraph.protocol.message.Lineage;
+import io.stitchgraph.protocol.message.ExcludedServers;
 import io.stitchgraph.protocol.message.MonitorMessage;
-import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.message.ResourceExhaustion;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.metadata.RecoveryEpochs;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
@@ -38,26 +38,26 @@ public final class ClusterView {
     private final int[] nearestHosts;
     private final List<IntConsumer> leaderListeners = new ArrayList<>();
     private final List<Runnable> routingListeners = new ArrayList<>();
-    private final List<Runnable> avoidanceListeners = new ArrayList<>();
+    private final List<Runnable> excludedServersListeners = new ArrayList<>();
     private final List<Runnable> overviewListeners = new ArrayList<>();
     private final List<Runnable> operationListeners = new ArrayList<>();
     private OperationTable operations = OperationTable.EMPTY;
     private Map<Integer, MonitorMessage.Report> serverReports = Map.of();
-    private Avoidance avoidance = Avoidance.NONE;
+    private ExcludedServers excludedServers = ExcludedServers.NONE;
     private DiskHealth diskHealth = DiskHealth.RESPONSIVE;
     private Set<Integer> avoidedIds = Set.of();
     private RelayTopology relayTopology;
     private Placement placement;
-    private Lineage lineage = Lineage.INITIAL;
+    private RecoveryEpochs recoveryEpochs = RecoveryEpochs.INITIAL;
     private @Nullable String divergence;
     private @Nullable String permanentDivergence;
     private boolean hasChecks;
     private Timeouts timeouts = Timeouts.DEFAULT;
     private StreamMessage.ClusterOverview overview = StreamMessage.ClusterOverview.EMPTY;
-    private StreamMessage.Ledger ledger = StreamMessage.Ledger.UNKNOWN;
+    private StreamMessage.Metadata metadata = StreamMessage.Metadata.UNKNOWN;
     private Set<Integer> downServerIds = Set.of();
     private List<Integer> stalledServerIds = List.of();
-    private @Nullable Shortage shortage;
+    private @Nullable ResourceExhaustion exhaustion;
     private int rootLeader;
     private long latestVersion;
     private LongConsumer versionListener = _ -> {};
@@ -88,7 +88,7 @@ public final class ClusterView {
 
     public void setWarmingUp(boolean isWarmingUp) {
         this.isWarmingUp = isWarmingUp;
-        applyAvoidance();
+        applyExcludedServers();
     }
 
     public boolean isDraining() {
@@ -98,7 +98,7 @@ public final class ClusterView {
     /** While this is true, leadership, relaying and reads leave this server. It still answers what it receives. */
     public void setDraining(boolean isDraining) {
         this.isDraining = isDraining;
-        applyAvoidance();
+        applyExcludedServers();
     }
 
     public DiskHealth getDiskHealth() {
@@ -108,7 +108,7 @@ public final class ClusterView {
     public void setDiskHealth(DiskHealth newDiskHealth) {
         if (diskHealth != newDiskHealth) {
             diskHealth = newDiskHealth;
-            applyAvoidance();
+            applyExcludedServers();
         }
     }
 
@@ -119,18 +119,18 @@ public final class ClusterView {
 
     /** Returns the servers that the cluster knows to be down, stalled, warming up or draining. */
     public List<Integer> getUnreadyIds() {
-        return avoidance.unreadyIds();
+        return excludedServers.unreadyIds();
     }
 
     /** listener runs after {@link #getAvoidedIds} or {@link #isReady} may have changed. */
-    public void addAvoidanceListener(Runnable listener) {
-        avoidanceListeners.add(listener);
+    public void addExclusionListener(Runnable listener) {
+        excludedServersListeners.add(listener);
     }
 
-    public void setAvoidance(Avoidance newAvoidance) {
-        avoidance = newAvoidance;
+    public void setExcludedServers(ExcludedServers newExcludedServers) {
+        excludedServers = newExcludedServers;
         if (!computeAvoidedIds().equals(avoidedIds)) {
-            applyAvoidance();
+            applyExcludedServers();
         }
     }
 
@@ -141,7 +141,7 @@ public final class ClusterView {
      */
     public List<Integer> listSuccessors(int groupId) {
         if (!isDraining
-                && !avoidance.listSlowIds().contains(serverId)
+                && !excludedServers.listSlowIds().contains(serverId)
                 && !(diskHealth == DiskHealth.UNRESPONSIVE && hasReadyPeerMajority(groupId))) {
             return List.of();
         }
@@ -159,23 +159,23 @@ public final class ClusterView {
 
     private List<Integer> listReadyPeers(List<Integer> serverIds) {
         return serverIds.stream()
-                .filter(id -> id != serverId && !avoidance.unreadyIds().contains(id))
+                .filter(id -> id != serverId && !excludedServers.unreadyIds().contains(id))
                 .toList();
     }
 
     private Set<Integer> computeAvoidedIds() {
-        Set<Integer> serverIds = new TreeSet<>(avoidance.unreadyIds());
-        serverIds.addAll(avoidance.listSlowIds());
+        Set<Integer> serverIds = new TreeSet<>(excludedServers.unreadyIds());
+        serverIds.addAll(excludedServers.listSlowIds());
         if (!isReady()) {
             serverIds.add(serverId);
         }
         return Collections.unmodifiableSet(serverIds);
     }
 
-    private void applyAvoidance() {
+    private void applyExcludedServers() {
         avoidedIds = computeAvoidedIds();
         updateRoutes();
-        avoidanceListeners.forEach(Runnable::run);
+        excludedServersListeners.forEach(Runnable::run);
         routingListeners.forEach(Runnable::run);
     }
 
@@ -188,12 +188,12 @@ public final class ClusterView {
         this.hasChecks = hasChecks;
     }
 
-    public Lineage getLineage() {
-        return lineage;
+    public RecoveryEpochs getRecoveryEpochs() {
+        return recoveryEpochs;
     }
 
-    public void setLineage(Lineage lineage) {
-        this.lineage = lineage;
+    public void setRecoveryEpochs(RecoveryEpochs recoveryEpochs) {
+        this.recoveryEpochs = recoveryEpochs;
     }
 
     /** Returns why this server belongs to a history that the cluster has abandoned, or null. */
@@ -209,7 +209,7 @@ public final class ClusterView {
         return permanentDivergence != null;
     }
 
-    /** Sets a divergence that no change of the lineage ends. */
+    /** Sets a divergence that no change of the history ends. */
     public void setPermanentDivergence(String reason) {
         permanentDivergence = reason;
     }
@@ -220,7 +220,7 @@ public final class ClusterView {
 
     public void setPlacement(Placement placement) {
         this.placement = placement;
-        applyAvoidance();
+        applyExcludedServers();
         long hostCount = placement.servers().stream()
                 .map(ServerAddress::parsePeerHost)
                 .distinct()
@@ -334,20 +334,20 @@ public final class ClusterView {
         return groupId == Placement.ROOT ? getDivergence() : findSuspensionReason(Placement.ROOT, nowNanos);
     }
 
-    public StreamMessage.Ledger getLedger() {
-        return ledger;
+    public StreamMessage.Metadata getMetadata() {
+        return metadata;
     }
 
-    /** Returns false, and changes nothing, unless newLedger is of a later version. */
-    boolean offerLedger(StreamMessage.Ledger newLedger) {
-        boolean isNew = newLedger.version() > ledger.version();
-        ledger = isNew ? newLedger : ledger;
+    /** Returns false, and changes nothing, unless newMetadata is of a later version. */
+    boolean offerMetadata(StreamMessage.Metadata newMetadata) {
+        boolean isNew = newMetadata.version() > metadata.version();
+        metadata = isNew ? newMetadata : metadata;
         return isNew;
     }
 
-    public void setServerHealth(Set<Integer> downServerIds, @Nullable Shortage shortage) {
+    public void setServerHealth(Set<Integer> downServerIds, @Nullable ResourceExhaustion exhaustion) {
         this.downServerIds = downServerIds;
-        this.shortage = shortage;
+        this.exhaustion = exhaustion;
     }
 
     public Set<Integer> getDownServerIds() {
@@ -371,8 +371,8 @@ public final class ClusterView {
     }
 
     /** Returns the lack of disk or memory for which writes are refused, or null. */
-    public @Nullable Shortage getShortage() {
-        return shortage;
+    public @Nullable ResourceExhaustion getExhaustion() {
+        return exhaustion;
     }
 
     public StreamMessage.ClusterOverview getOverview() {

@@ -26,7 +26,7 @@ public final class PlacementGossip {
         task.runAligned(PERIOD_NANOS);
     }
 
-    /** Fetches a newer placement. {@code LineageGate} answers a sender that has an older one. */
+    /** Fetches a newer placement. {@code RecoveryEpochsFilter} answers a sender that has an older one. */
     public void handleFetch(int senderId, StreamMessage.FetchPlacement fetch) {
         Placement placement = context.view().getPlacement();
         if (fetch.epoch() > placement.epoch()) {

@@ -30,15 +30,15 @@ public final class Publisher {
         this.context = context;
     }
 
-    /** Records the subscription, and sends the subscriber the placement, ledger and overview that it lacks. */
+    /** Records the subscription, and sends the subscriber the placement, metadata and overview that it lacks. */
     public void addSubscriber(int serverId, StreamMessage.Subscribe request, boolean isLive) {
         putSubscription(serverId, request.shardIds());
         ClusterView view = context.view();
         if (request.placementEpoch() < view.getPlacement().epoch()) {
             context.send(serverId, new RootCommand.SetPlacement(view.getPlacement()));
         }
-        if (request.ledgerVersion() < view.getLedger().version()) {
-            context.send(serverId, view.getLedger());
+        if (request.metadataVersion() < view.getMetadata().version()) {
+            context.send(serverId, view.getMetadata());
         }
         if (isLive && request.overviewId() != view.getOverview().overviewId()) {
             context.send(serverId, view.getOverview());

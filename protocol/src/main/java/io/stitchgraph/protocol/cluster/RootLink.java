@@ -70,7 +70,7 @@ public final class RootLink {
         lastVersionUpdateNanos = upstreamNanos;
         activityNanos = upstreamNanos;
         placementFetchNanos = upstreamNanos;
-        context.view().addAvoidanceListener(this::updateCandidates);
+        context.view().addExclusionListener(this::updateCandidates);
     }
 
     /** listener receives the ids of the servers to which each renewal goes, and what it sends them shares its frames. */
@@ -171,7 +171,7 @@ public final class RootLink {
         }
         frameListener.accept(versionUpdate);
         if (isTermNew && getRelayId() == null) {
-            // The subscription must precede the resent reports, or their outcomes would not come here.
+            // The subscription must precede the resent reports, or their assignments would not come here.
             subscribe(versionUpdate.rootLeaderId(), true);
         }
         if (isRouteNew) {
@@ -186,9 +186,9 @@ public final class RootLink {
         }
     }
 
-    public void handleLedger(StreamMessage.Ledger ledger) {
-        if (context.view().offerLedger(ledger)) {
-            relay.relayMessage(ledger);
+    public void handleMetadata(StreamMessage.Metadata metadata) {
+        if (context.view().offerMetadata(metadata)) {
+            relay.relayMessage(metadata);
         }
     }
 
@@ -299,6 +299,6 @@ public final class RootLink {
                         subscribedShardIds,
                         view.getPlacement().epoch(),
                         view.getOverview().overviewId(),
-                        view.getLedger().version()));
+                        view.getMetadata().version()));
     }
 }

@@ -19,10 +19,10 @@ public record ServerContext(
         Messenger messenger,
         ClusterView view,
         long[] counters,
-        SnapshotGate snapshotGate,
-        ActivationGate activationGate,
+        SnapshotLimiter snapshotLimiter,
+        ActivationLimiter activationLimiter,
         DeltaBudget deltaBudget,
-        FetchGate fetchGate) {
+        FetchLimiter fetchLimiter) {
     /** One millisecond. All durations in the protocol are in nanoseconds. */
     public static final long MILLISECOND = 1_000_000;
 
@@ -42,10 +42,10 @@ public record ServerContext(
                 messenger,
                 view,
                 counters,
-                new SnapshotGate(platform.loop()),
-                new ActivationGate(),
+                new SnapshotLimiter(platform.loop()),
+                new ActivationLimiter(),
                 new DeltaBudget(platform.memory()),
-                new FetchGate(platform.loop(), messenger, view));
+                new FetchLimiter(platform.loop(), messenger, view));
     }
 
     public long getNanoTime() {

@@ -2,7 +2,7 @@ package io.stitchgraph.protocol.cluster;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.protocol.message.AuditMessage;
+import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +40,7 @@ public final class WaitAnnouncer {
         if (reason == null) {
             loggedReason = null;
         } else if (wasWaiting) {
-            context.sendToAllServers(new AuditMessage.Suspension(groupId, reason));
+            context.sendToAllServers(new RecoveryCheckMessage.Suspension(groupId, reason));
             if (!reason.equals(loggedReason)) {
                 loggedReason = reason;
                 LOGGER.warn("{}", reason);

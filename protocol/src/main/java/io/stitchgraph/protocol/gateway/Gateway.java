@@ -24,15 +24,40 @@ import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.RoutingWatch;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.call.Admission;
+import io.stitchgraph.protocol.gateway.call.BulkQueue;
+import io.stitchgraph.protocol.gateway.call.Call;
+import io.stitchgraph.protocol.gateway.call.CheckActivity;
+import io.stitchgraph.protocol.gateway.call.Dispatcher;
+import io.stitchgraph.protocol.gateway.call.MetadataBarrier;
+import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.listing.ListingCursor;
+import io.stitchgraph.protocol.gateway.listing.Listings;
+import io.stitchgraph.protocol.gateway.lookup.HeavyCache;
+import io.stitchgraph.protocol.gateway.lookup.Lookups;
+import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
+import io.stitchgraph.protocol.gateway.lookup.RecentChanges;
+import io.stitchgraph.protocol.gateway.read.ComponentReads;
+import io.stitchgraph.protocol.gateway.read.NodeReader;
+import io.stitchgraph.protocol.gateway.read.PointRead;
+import io.stitchgraph.protocol.gateway.read.Read;
+import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.gateway.read.SummaryRead;
+import io.stitchgraph.protocol.gateway.read.VersionCheck;
+import io.stitchgraph.protocol.gateway.upload.OperationCalls;
+import io.stitchgraph.protocol.gateway.upload.StageCalls;
+import io.stitchgraph.protocol.gateway.write.RepeatFinder;
+import io.stitchgraph.protocol.gateway.write.SourceResolver;
+import io.stitchgraph.protocol.gateway.write.Writes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
-import io.stitchgraph.protocol.message.GatewayOperation;
-import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.GatewayRequest;
+import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
-import io.stitchgraph.protocol.message.RestoreState;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.placement.Placement;
-import io.stitchgraph.storage.EdgeStore;
+import io.stitchgraph.storage.edge.EdgeStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -67,6 +92,7 @@ public final class Gateway implements GraphService {
     private final Services services;
     private final Listings listings;
     private final Writes writes;
+    private final RepeatFinder repeats;
     private final SourceResolver sources;
     private final StageCalls stageCalls;
     private final OperationCalls operations;
@@ -88,17 +114,16 @@ public final class Gateway implements GraphService {
                 context,
                 dispatcher,
                 new Lookups(context, dispatcher, heavyCache),
-                new RepeatFinder(context, localEdgeStores),
-                new Appends(context, dispatcher),
                 new ReadVersions(context, rootLink),
-                new LedgerGate(context.view()),
+                new MetadataBarrier(context.view()),
                 heavyCache,
                 new RecentChanges(),
                 checks,
                 new BulkQueue(context, checks, Long.MAX_VALUE),
                 new BulkQueue(context, checks, READ_WINDOW_COST));
         listings = new Listings(services);
-        writes = new Writes(services);
+        repeats = new RepeatFinder(context, localEdgeStores);
+        writes = new Writes(services, repeats);
         sources = new SourceResolver(services);
         stageCalls = new StageCalls(context, dispatcher);
         operations = new OperationCalls(services);
@@ -115,12 +140,13 @@ public final class Gateway implements GraphService {
         services.dispatcher().handleResponse(senderId, response);
     }
 
-    public void answerRepeatSearch(Caller caller, GatewayOperation.FindRepeats search) {
-        services.repeats().answerSearch(caller, search.edges());
+    public void answerRepeatSearch(Caller caller, GatewayRequest.FindRepeats search) {
+        repeats.answerSearch(caller, search.edges());
     }
 
     /** Either passes the resolved append to onResolved, or answers caller. */
-    public void resolveAppend(Caller caller, GatewayOperation.UnresolvedAppend append, Consumer<Operation> onResolved) {
+    public void resolveAppend(
+            Caller caller, GatewayRequest.UnresolvedAppend append, Consumer<GroupRequest> onResolved) {
         sources.resolveAppend(caller, append, onResolved);
     }
 
@@ -128,8 +154,8 @@ public final class Gateway implements GraphService {
         services.readVersions().handleMessage(senderId, message);
     }
 
-    public void handleNewLedger() {
-        services.ledgerGate().handleNewLedger();
+    public void handleNewMetadata() {
+        services.metadataBarrier().handleNewMetadata();
     }
 
     public void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
@@ -203,12 +229,12 @@ public final class Gateway implements GraphService {
 
     @Override
     public void listMembers(ListingStart start, int limit, long timeoutMillis, Callback<Page<byte[]>> callback) {
-        startPage(Operation.Scan.Kind.MEMBERS, start, limit, ByteReader::readBytes, timeoutMillis, callback);
+        startPage(GroupRequest.Scan.Kind.MEMBERS, start, limit, ByteReader::readBytes, timeoutMillis, callback);
     }
 
     @Override
     public void listEdges(ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback) {
-        startPage(Operation.Scan.Kind.COMPONENT_EDGES, start, limit, VersionedEdge::decode, timeoutMillis, callback);
+        startPage(GroupRequest.Scan.Kind.COMPONENT_EDGES, start, limit, VersionedEdge::decode, timeoutMillis, callback);
     }
 
     @Override
@@ -276,9 +302,9 @@ public final class Gateway implements GraphService {
     public void changePlacement(PlacementChange change, long timeoutMillis, Callback<Long> callback) {
         var request = new Request<>(callback) {
             @Override
-            void start() {
+            public void start() {
                 Call call = Call.createFor(this, response -> complete(response.value()));
-                services.dispatcher().startCall(Placement.ROOT, new Operation.ChangePlacement(change), call);
+                services.dispatcher().startCall(Placement.ROOT, new GroupRequest.ChangePlacement(change), call);
             }
         };
         scans.startRequest(request, MIN_LISTING_COST, MAX_LISTING_COST, timeoutMillis);
@@ -297,11 +323,11 @@ public final class Gateway implements GraphService {
     public void changeRestore(RestoreStep step, long timeoutMillis, Callback<Optional<RestoreStatus>> callback) {
         var request = new Request<>(callback) {
             @Override
-            void start() {
+            public void start() {
                 services.dispatcher()
                         .startCall(
                                 Placement.ROOT,
-                                new Operation.ChangeRestore(step),
+                                new GroupRequest.ChangeRestore(step),
                                 Call.createFor(this, this::handleState));
             }
 
@@ -330,7 +356,7 @@ public final class Gateway implements GraphService {
     }
 
     private <T> void startPage(
-            Operation.Scan.Kind kind,
+            GroupRequest.Scan.Kind kind,
             ListingStart start,
             int limit,
             Function<ByteReader, T> decoder,

@@ -1,8 +1,10 @@
 package io.stitchgraph.protocol.job;
 
-import io.stitchgraph.protocol.job.JobMessage.BlockId;
-import io.stitchgraph.protocol.job.JobMessage.BlockState;
+import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.JobMessage;
+import io.stitchgraph.protocol.message.JobMessage.BlockId;
+import io.stitchgraph.protocol.message.JobMessage.BlockState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

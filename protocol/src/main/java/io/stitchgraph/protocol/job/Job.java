@@ -3,6 +3,10 @@ package io.stitchgraph.protocol.job;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.job.model.Assignment;
+import io.stitchgraph.protocol.job.model.JobFailure;
+import io.stitchgraph.protocol.job.model.WorkerReport;
+import io.stitchgraph.protocol.message.JobMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.job;
 
+import io.stitchgraph.protocol.job.model.JobFailure;
+
 /** The memory and disk space that all workers of one server share. Thread-safe. */
 final class JobBudget {
     private long maxMemoryBytes;

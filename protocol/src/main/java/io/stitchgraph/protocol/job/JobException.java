@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.job;
 
+import io.stitchgraph.protocol.job.model.JobFailure;
+
 /** Thrown by a program, on its thread or in its slices on the event loop, to fail the job. */
 public final class JobException extends RuntimeException {
     private final JobFailure.Cause failureCause;

@@ -4,6 +4,10 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.job.model.Assignment;
+import io.stitchgraph.protocol.job.model.JobFailure;
+import io.stitchgraph.protocol.job.model.JobKind;
+import io.stitchgraph.protocol.message.JobMessage;
 import io.stitchgraph.protocol.message.Messenger;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -37,7 +41,7 @@ public final class JobHost {
     /**
      * @param hasChecks whether the cluster serves checks, to which jobs yield
      * @param freeMemoryBytes the memory outside the heap that the label indexes leave for all jobs of this server
-     * @param needsReassignment see {@link Assignment#needsReassignment}
+     * @param needsReassignment see {@link WorkerPlanner#needsReassignment}
      */
     public JobHost(
             int serverId,

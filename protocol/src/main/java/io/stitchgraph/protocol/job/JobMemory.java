@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.job;
 
 import io.stitchgraph.platform.Memory;
+import io.stitchgraph.protocol.job.model.JobFailure;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -3,6 +3,9 @@ package io.stitchgraph.protocol.job;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.job.model.Assignment;
+import io.stitchgraph.protocol.job.model.JobFailure;
+import io.stitchgraph.protocol.message.JobMessage;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -12,15 +12,15 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.coordinator.OperationJob;
 import io.stitchgraph.protocol.gateway.Gateway;
-import io.stitchgraph.protocol.gateway.StageCalls;
-import io.stitchgraph.protocol.job.Assignment;
+import io.stitchgraph.protocol.gateway.upload.StageCalls;
 import io.stitchgraph.protocol.job.Job;
-import io.stitchgraph.protocol.job.JobFailure;
 import io.stitchgraph.protocol.job.JobHost;
-import io.stitchgraph.protocol.job.JobKind;
-import io.stitchgraph.protocol.message.StageOperation;
-import io.stitchgraph.protocol.operation.OperationJob;
+import io.stitchgraph.protocol.job.WorkerPlanner;
+import io.stitchgraph.protocol.job.model.JobFailure;
+import io.stitchgraph.protocol.job.model.JobKind;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import java.util.Arrays;
@@ -138,7 +138,7 @@ final class BulkLoadJob implements OperationJob {
     private void labelEdges() {
         job = jobs.startJob(
                 JobKind.LOAD,
-                Assignment.assignShards(context.view(), suspectIds),
+                WorkerPlanner.assignShards(context.view(), suspectIds),
                 new ByteWriter().writeVarint(record.id()).toByteArray(),
                 this::handleFailure);
         runCommand(Phase.LABELING, new LoadCommand.LabelEdges(), results -> {
@@ -264,7 +264,7 @@ final class BulkLoadJob implements OperationJob {
                 Map.of("edgeCount", edgeCount, "nodeCount", nodeCount, "newNodeCount", changes.nodeCountChange()));
         int[] chunkCounts = results.stream().mapToInt(RoundResult::chunkCount).toArray();
         calls.switchLabels(
-                new StageOperation.Switch(stageId, version, chunkCounts, changes, counts),
+                new StageRequest.Switch(stageId, version, chunkCounts, changes, counts),
                 this::isClosed,
                 createCallback(newVersion -> {
                     enterPhase(Phase.CATCHING_UP);

@@ -1,10 +1,10 @@
 package io.stitchgraph.protocol.load;
 
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.coordinator.OperationJob;
 import io.stitchgraph.protocol.gateway.Gateway;
 import io.stitchgraph.protocol.job.JobHost;
-import io.stitchgraph.protocol.job.JobKind;
-import io.stitchgraph.protocol.operation.OperationJob;
+import io.stitchgraph.protocol.job.model.JobKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.restitch.ReplicaReader;
 import io.stitchgraph.protocol.shard.ShardReplica;

@@ -2,9 +2,9 @@ package io.stitchgraph.protocol.load;
 
 import io.stitchgraph.core.delta.ChunkWriter;
 import io.stitchgraph.protocol.api.Callback;
-import io.stitchgraph.protocol.gateway.StageCalls;
-import io.stitchgraph.protocol.job.JobFailure;
+import io.stitchgraph.protocol.gateway.upload.StageCalls;
 import io.stitchgraph.protocol.job.Worker;
+import io.stitchgraph.protocol.job.model.JobFailure;
 import java.util.List;
 import java.util.function.IntConsumer;
 

@@ -5,13 +5,13 @@ import io.stitchgraph.core.delta.DeltaWriter;
 import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.job.JobException;
-import io.stitchgraph.protocol.job.JobFailure;
 import io.stitchgraph.protocol.job.Worker;
+import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.protocol.restitch.GraphLabeler;
 import io.stitchgraph.protocol.restitch.KeyDictionary;
 import io.stitchgraph.protocol.restitch.LongArray;
 import io.stitchgraph.protocol.restitch.ReplicaReader;
-import io.stitchgraph.storage.DeltaBlock;
+import io.stitchgraph.storage.history.DeltaBlock;
 
 /**
  * Passes to a {@link MergeRound} what the versions since the last round have changed for the load. One shard's deltas

@@ -27,10 +27,10 @@ public record CallResponse(long callId, Status status, long value, Bytes payload
     }
 
     /** Returns the answer to a write. latestVersion is where an expired one is resolved again. */
-    public static CallResponse createForOutcome(long callId, Outcome outcome, long latestVersion) {
-        return outcome.version() == Outcome.EXPIRED
+    public static CallResponse createForAssignment(long callId, VersionAssignment assignment, long latestVersion) {
+        return assignment.version() == VersionAssignment.EXPIRED
                 ? new CallResponse(callId, Status.RESOLVE_AGAIN, latestVersion, Bytes.EMPTY)
-                : new CallResponse(callId, Status.OK, outcome.version(), Bytes.EMPTY);
+                : new CallResponse(callId, Status.OK, assignment.version(), Bytes.EMPTY);
     }
 
     static CallResponse decode(ByteReader reader) {

@@ -13,18 +13,19 @@ public record Capacity(
         long spareMemoryBytes,
         long shardDiskBytes,
         long shardMemoryBytes,
-        @Nullable Shortage shortage) {
+        @Nullable ResourceExhaustion exhaustion) {
     static Capacity decode(ByteReader reader) {
         return new Capacity(
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readVarint(),
-                Shortage.decodeNullable(reader));
+                ResourceExhaustion.decodeNullable(reader));
     }
 
     void encode(ByteWriter writer) {
         writer.writeVarint(spareDiskBytes).writeVarint(spareMemoryBytes);
-        Shortage.encodeNullable(shortage, writer.writeVarint(shardDiskBytes).writeVarint(shardMemoryBytes));
+        ResourceExhaustion.encodeNullable(
+                exhaustion, writer.writeVarint(shardDiskBytes).writeVarint(shardMemoryBytes));
     }
 }

@@ -3,14 +3,13 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
-import io.stitchgraph.protocol.job.JobMessage;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a message as a type byte and its fields. The type ids are part of the wire and log formats. */
+/** Encodes a message as a type id, which is a varint, and its fields. The type ids are part of the wire and log formats. */
 public final class MessageCodec {
     private record Type<T extends Message>(int id, Class<T> messageClass, Function<ByteReader, T> decoder) {}
 
@@ -26,12 +25,12 @@ public final class MessageCodec {
             new Type<>(3, Message.Replication.class, Message.Replication::decode),
             new Type<>(4, CallRequest.class, CallRequest::decode),
             new Type<>(5, CallResponse.class, CallResponse::decode),
-            new Type<>(6, Operation.Lookup.class, Operation.Lookup::decode),
-            new Type<>(7, Operation.Append.class, Operation.Append::decode),
-            new Type<>(120, GatewayOperation.FindRepeats.class, GatewayOperation.FindRepeats::decode),
-            new Type<>(121, GatewayOperation.UnresolvedAppend.class, GatewayOperation.UnresolvedAppend::decode),
-            new Type<>(8, Operation.Scan.class, Operation.Scan::decode),
-            new Type<>(9, Operation.ChangePlacement.class, Operation.ChangePlacement::decode),
+            new Type<>(6, GroupRequest.Lookup.class, GroupRequest.Lookup::decode),
+            new Type<>(7, GroupRequest.Append.class, GroupRequest.Append::decode),
+            new Type<>(120, GatewayRequest.FindRepeats.class, GatewayRequest.FindRepeats::decode),
+            new Type<>(121, GatewayRequest.UnresolvedAppend.class, GatewayRequest.UnresolvedAppend::decode),
+            new Type<>(8, GroupRequest.Scan.class, GroupRequest.Scan::decode),
+            new Type<>(9, GroupRequest.ChangePlacement.class, GroupRequest.ChangePlacement::decode),
             new Type<>(10, ShardUpdate.class, ShardUpdate::decode),
             new Type<>(11, StreamMessage.Subscribe.class, StreamMessage.Subscribe::decode),
             new Type<>(12, StreamMessage.VersionUpdate.class, StreamMessage.VersionUpdate::decode),
@@ -44,11 +43,11 @@ public final class MessageCodec {
             new Type<>(16, ReplicaMessage.FetchDeltas.class, ReplicaMessage.FetchDeltas::decode),
             new Type<>(17, ReplicaMessage.FetchedDeltas.class, ReplicaMessage.FetchedDeltas::decode),
             new Type<>(18, ReplicaMessage.HistoryProgress.class, ReplicaMessage.HistoryProgress::decode),
-            new Type<>(19, AuditMessage.Suspension.class, AuditMessage.Suspension::decode),
-            new Type<>(20, AuditMessage.FetchOutcomes.class, AuditMessage.FetchOutcomes::decode),
-            new Type<>(21, AuditMessage.Outcomes.class, AuditMessage.Outcomes::decode),
-            new Type<>(22, AuditMessage.FetchPositions.class, AuditMessage.FetchPositions::decode),
-            new Type<>(23, AuditMessage.Positions.class, AuditMessage.Positions::decode),
+            new Type<>(19, RecoveryCheckMessage.Suspension.class, RecoveryCheckMessage.Suspension::decode),
+            new Type<>(20, RecoveryCheckMessage.FetchAssignments.class, RecoveryCheckMessage.FetchAssignments::decode),
+            new Type<>(21, RecoveryCheckMessage.Assignments.class, RecoveryCheckMessage.Assignments::decode),
+            new Type<>(22, RecoveryCheckMessage.FetchPositions.class, RecoveryCheckMessage.FetchPositions::decode),
+            new Type<>(23, RecoveryCheckMessage.Positions.class, RecoveryCheckMessage.Positions::decode),
             new Type<>(24, ReadVersionMessage.Query.class, ReadVersionMessage.Query::decode),
             new Type<>(25, ReadVersionMessage.Vote.class, ReadVersionMessage.Vote::decode),
             new Type<>(26, ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode),
@@ -60,36 +59,36 @@ public final class MessageCodec {
             new Type<>(43, WitnessMessage.Grant.class, WitnessMessage.Grant::decode),
             new Type<>(44, WitnessMessage.Refusal.class, WitnessMessage.Refusal::decode),
             new Type<>(45, WitnessMessage.Fenced.class, WitnessMessage.Fenced::decode),
-            new Type<>(46, LineageMessage.Stamp.class, LineageMessage.Stamp::decode),
-            new Type<>(47, LineageMessage.Announcement.class, LineageMessage.Announcement::decode),
-            new Type<>(122, LineageMessage.Attestation.class, LineageMessage.Attestation::decode),
+            new Type<>(46, RecoveryEpochsMessage.Stamp.class, RecoveryEpochsMessage.Stamp::decode),
+            new Type<>(47, RecoveryEpochsMessage.Announcement.class, RecoveryEpochsMessage.Announcement::decode),
+            new Type<>(122, RecoveryEpochsMessage.Attestation.class, RecoveryEpochsMessage.Attestation::decode),
             new Type<>(124, ComparisonMessage.Abstention.class, ComparisonMessage.Abstention::decode),
             new Type<>(125, ComparisonMessage.Query.class, ComparisonMessage.Query::decode),
             new Type<>(126, ComparisonMessage.Checksum.class, ComparisonMessage.Checksum::decode),
             new Type<>(48, ReleaseMessage.Query.class, ReleaseMessage.Query::decode),
             new Type<>(49, ReleaseMessage.Grant.class, ReleaseMessage.Grant::decode),
             new Type<>(29, RootCommand.StartIdEpochs.class, RootCommand.StartIdEpochs::decode),
-            new Type<>(30, StreamMessage.Ledger.class, StreamMessage.Ledger::decode),
-            new Type<>(55, BanOperation.class, BanOperation::decode),
+            new Type<>(30, StreamMessage.Metadata.class, StreamMessage.Metadata::decode),
+            new Type<>(55, BanGroupRequest.class, BanGroupRequest::decode),
             new Type<>(58, RootCommand.SetRestore.class, RootCommand.SetRestore::decode),
-            new Type<>(59, Operation.ChangeRestore.class, Operation.ChangeRestore::decode),
+            new Type<>(59, GroupRequest.ChangeRestore.class, GroupRequest.ChangeRestore::decode),
             new Type<>(80, RootCommand.ChangeOperation.class, RootCommand.ChangeOperation::decode),
-            new Type<>(81, Operation.ManageOperations.class, Operation.ManageOperations::decode),
+            new Type<>(81, GroupRequest.ManageOperations.class, GroupRequest.ManageOperations::decode),
             new Type<>(110, JobMessage.class, JobMessage::decode),
-            new Type<>(100, StageOperation.AppendEdges.class, StageOperation.AppendEdges::decode),
-            new Type<>(101, StageOperation.SealEdges.class, StageOperation.SealEdges::decode),
-            new Type<>(102, StageOperation.AppendChunks.class, StageOperation.AppendChunks::decode),
-            new Type<>(103, StageOperation.CommitLoad.class, StageOperation.CommitLoad::decode),
-            new Type<>(104, StageOperation.DropEdges.class, StageOperation.DropEdges::decode),
-            new Type<>(105, StageOperation.DropChunks.class, StageOperation.DropChunks::decode),
-            new Type<>(106, StageOperation.CheckChunks.class, StageOperation.CheckChunks::decode),
-            new Type<>(107, StageOperation.Reserve.class, StageOperation.Reserve::decode),
-            new Type<>(108, StageOperation.Pause.class, StageOperation.Pause::decode),
-            new Type<>(109, StageOperation.Resume.class, StageOperation.Resume::decode),
-            new Type<>(97, StageOperation.Switch.class, StageOperation.Switch::decode),
+            new Type<>(100, StageRequest.AppendEdges.class, StageRequest.AppendEdges::decode),
+            new Type<>(101, StageRequest.SealEdges.class, StageRequest.SealEdges::decode),
+            new Type<>(102, StageRequest.AppendChunks.class, StageRequest.AppendChunks::decode),
+            new Type<>(103, StageRequest.CommitLoad.class, StageRequest.CommitLoad::decode),
+            new Type<>(104, StageRequest.DropEdges.class, StageRequest.DropEdges::decode),
+            new Type<>(105, StageRequest.DropChunks.class, StageRequest.DropChunks::decode),
+            new Type<>(106, StageRequest.CheckChunks.class, StageRequest.CheckChunks::decode),
+            new Type<>(107, StageRequest.Reserve.class, StageRequest.Reserve::decode),
+            new Type<>(108, StageRequest.Pause.class, StageRequest.Pause::decode),
+            new Type<>(109, StageRequest.Resume.class, StageRequest.Resume::decode),
+            new Type<>(97, StageRequest.Switch.class, StageRequest.Switch::decode),
             new Type<>(98, RootCommand.ChangeStage.class, RootCommand.ChangeStage::decode),
             new Type<>(99, ReplicaMessage.StageProgress.class, ReplicaMessage.StageProgress::decode),
-            new Type<>(96, StageOperation.DropStage.class, _ -> new StageOperation.DropStage()),
+            new Type<>(96, StageRequest.DropStage.class, _ -> new StageRequest.DropStage()),
             new Type<>(70, MonitorMessage.Probe.class, MonitorMessage.Probe::decode),
             new Type<>(71, StreamMessage.Subscribers.class, StreamMessage.Subscribers::decode),
             new Type<>(62, MonitorMessage.Reports.class, MonitorMessage.Reports::decode),
@@ -97,7 +96,7 @@ public final class MessageCodec {
 
     private static final IdentityHashMap<Class<?>, Integer> TYPE_IDS = new IdentityHashMap<>();
 
-    private static final @Nullable Type<?>[] TYPES_BY_ID = new Type<?>[128];
+    private static final @Nullable Type<?>[] TYPES_BY_ID = new Type<?>[256];
 
     static {
         for (Type<?> type : TYPES) {
@@ -112,7 +111,7 @@ public final class MessageCodec {
     private MessageCodec() {}
 
     public static void encode(Message message, ByteWriter writer) {
-        message.encode(writer.writeByte(Objects.requireNonNull(TYPE_IDS.get(message.getClass()))));
+        message.encode(writer.writeVarint(Objects.requireNonNull(TYPE_IDS.get(message.getClass()))));
     }
 
     /** Checks the type before it decodes the fields, which bounds the nesting depth. */

@@ -25,7 +25,7 @@ public final class Messenger {
     }
 
     /** Marks each outgoing frame, and filters each incoming one. */
-    public interface Gate {
+    public interface Filter {
         /** Returns the first message of the next frame to destinationId, or null. */
         default @Nullable Message createHeader(int destinationId) {
             return null;
@@ -44,7 +44,7 @@ public final class Messenger {
     private final Int2ObjectOpenHashMap<ByteWriter> outboxes = new Int2ObjectOpenHashMap<>();
     private final IntArrayList unflushedServerIds = new IntArrayList();
     private final Runnable flushTask = this::flushWhenQuiet;
-    private Gate gate = new Gate() {};
+    private Filter filter = new Filter() {};
     private boolean isFlushScheduled;
     private boolean hasDeferredTask;
     private long frameCount;
@@ -58,8 +58,8 @@ public final class Messenger {
         this.handler = handler;
     }
 
-    public void setGate(Gate gate) {
-        this.gate = gate;
+    public void setFilter(Filter filter) {
+        this.filter = filter;
     }
 
     public void send(int destinationId, Message message) {
@@ -71,7 +71,7 @@ public final class Messenger {
         if (outbox.getLength() == 0) {
             outbox.writeByte(WIRE_VERSION);
             unflushedServerIds.add(destinationId);
-            Message header = gate.createHeader(destinationId);
+            Message header = filter.createHeader(destinationId);
             if (header != null) {
                 MessageCodec.encode(header, outbox);
             }
@@ -86,7 +86,7 @@ public final class Messenger {
         }
     }
 
-    /** Returns a frame that holds only messages, without the gate's header. */
+    /** Returns a frame that holds only messages, without the filter's header. */
     public static byte[] encodeFrame(List<? extends Message> messages) {
         var writer = new ByteWriter().writeByte(WIRE_VERSION);
         messages.forEach(message -> MessageCodec.encode(message, writer));
@@ -117,7 +117,7 @@ public final class Messenger {
         while (reader.hasRemaining()) {
             messages.add(MessageCodec.decode(reader, Message.class));
         }
-        for (Message message : gate.admitMessages(senderId, messages)) {
+        for (Message message : filter.admitMessages(senderId, messages)) {
             handler.handleMessage(senderId, message);
         }
     }

@@ -60,7 +60,7 @@ public sealed interface MonitorMessage extends Message {
         }
 
         public boolean canAcceptReplica() {
-            return capacity.shortage() == null && !isDiskStalled && !isDiverged;
+            return capacity.exhaustion() == null && !isDiskStalled && !isDiverged;
         }
 
         void encode(ByteWriter writer) {
@@ -127,9 +127,9 @@ public sealed interface MonitorMessage extends Message {
     }
 
     /** A server whose reports are overdue, and the time since its last one. */
-    record Silence(int serverId, long durationMillis) {
-        static Silence decode(ByteReader reader) {
-            return new Silence(reader.readVarint32(), reader.readVarint());
+    record MissedHeartbeat(int serverId, long durationMillis) {
+        static MissedHeartbeat decode(ByteReader reader) {
+            return new MissedHeartbeat(reader.readVarint32(), reader.readVarint());
         }
 
         void encode(ByteWriter writer) {
@@ -140,8 +140,8 @@ public sealed interface MonitorMessage extends Message {
     /**
      * The state of all servers ageMillis ago. It lists only the exceptions, so it stays small in a large cluster.
      *
-     * @param shortage the reason for which writes are refused
-     * @param shortageIds the servers that are up and have a shortage of their own
+     * @param exhaustion the reason for which writes are refused
+     * @param exhaustionIds the servers that are up and have a shortage of their own
      * @param suspendedIds the servers whose replicas must stop for lack of capacity, because the others continue
      * @param stalledIds the servers that are up and whose disk has stalled
      * @param hasChecks whether any gateway serves checks, to which bulk work must yield
@@ -149,55 +149,56 @@ public sealed interface MonitorMessage extends Message {
      */
     record ClusterHealth(
             long ageMillis,
-            List<Silence> silences,
-            @Nullable Shortage shortage,
-            List<Integer> shortageIds,
+            List<MissedHeartbeat> missedHeartbeats,
+            @Nullable ResourceExhaustion exhaustion,
+            List<Integer> exhaustionIds,
             List<Integer> suspendedIds,
             List<Integer> stalledIds,
-            Avoidance avoidance,
+            ExcludedServers excludedServers,
             boolean hasChecks,
             List<Integer> differingIds)
             implements MonitorMessage {
         static ClusterHealth decode(ByteReader reader) {
             return new ClusterHealth(
                     reader.readVarint(),
-                    reader.readList(Silence::decode),
-                    Shortage.decodeNullable(reader),
+                    reader.readList(MissedHeartbeat::decode),
+                    ResourceExhaustion.decodeNullable(reader),
                     MessageCodec.decodeIds(reader),
                     MessageCodec.decodeIds(reader),
                     MessageCodec.decodeIds(reader),
-                    Avoidance.decode(reader),
+                    ExcludedServers.decode(reader),
                     reader.readBoolean(),
                     MessageCodec.decodeIds(reader));
         }
 
         public Set<Integer> getDownServerIds() {
-            return silences.stream()
-                    .filter(silence -> silence.durationMillis() >= DOWN_MILLIS)
-                    .map(Silence::serverId)
+            return missedHeartbeats.stream()
+                    .filter(missedHeartbeat -> missedHeartbeat.durationMillis() >= DOWN_MILLIS)
+                    .map(MissedHeartbeat::serverId)
                     .collect(Collectors.toSet());
         }
 
         public ClusterHealth withAge(long newAgeMillis) {
             return new ClusterHealth(
                     newAgeMillis,
-                    silences,
-                    shortage,
-                    shortageIds,
+                    missedHeartbeats,
+                    exhaustion,
+                    exhaustionIds,
                     suspendedIds,
                     stalledIds,
-                    avoidance,
+                    excludedServers,
                     hasChecks,
                     differingIds);
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            Shortage.encodeNullable(shortage, writer.writeVarint(ageMillis).writeList(silences, Silence::encode));
-            MessageCodec.encodeIds(shortageIds, writer);
+            ResourceExhaustion.encodeNullable(
+                    exhaustion, writer.writeVarint(ageMillis).writeList(missedHeartbeats, MissedHeartbeat::encode));
+            MessageCodec.encodeIds(exhaustionIds, writer);
             MessageCodec.encodeIds(suspendedIds, writer);
             MessageCodec.encodeIds(stalledIds, writer);
-            avoidance.encode(writer);
+            excludedServers.encode(writer);
             MessageCodec.encodeIds(differingIds, writer.writeBoolean(hasChecks));
         }
     }

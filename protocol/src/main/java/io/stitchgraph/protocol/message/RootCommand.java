@@ -2,7 +2,8 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.metadata.RestoreState;
+import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
@@ -87,7 +88,7 @@ public sealed interface RootCommand extends Message {
      * A shard leader's periodic statement of what the root no longer has to keep.
      *
      * @param retainedVersion a majority of the replicas has stored the deltas up to this version
-     * @param loggedCutIndex the shard's log holds the outcomes up to this index
+     * @param loggedCutIndex the shard's log holds the assignments up to this index
      * @param settledVoters the shard's voters if they are the leader's target, otherwise empty
      * @param placementEpoch the epoch of the placement that has that target
      */
@@ -127,11 +128,11 @@ public sealed interface RootCommand extends Message {
         }
     }
 
-    /** A command that changes the {@link RootLedger}. It takes effect before the reports of its entry. */
-    sealed interface LedgerCommand extends RootCommand {}
+    /** A command that changes the {@code ClusterMetadata}. It takes effect before the reports of its entry. */
+    sealed interface MetadataCommand extends RootCommand {}
 
     /** Replaces the restore in progress, and makes a version, so that servers can order the ledgers. */
-    record SetRestore(@Nullable RestoreState restore) implements LedgerCommand {
+    record SetRestore(@Nullable RestoreState restore) implements MetadataCommand {
         static SetRestore decode(ByteReader reader) {
             return new SetRestore(RestoreState.decodeNullable(reader));
         }
@@ -143,7 +144,7 @@ public sealed interface RootCommand extends Message {
     }
 
     /** Begins the first epoch of component ids, with a random tag. It has no effect if there is one already. */
-    record StartIdEpochs(long tag) implements LedgerCommand {
+    record StartIdEpochs(long tag) implements MetadataCommand {
         static StartIdEpochs decode(ByteReader reader) {
             return new StartIdEpochs(reader.readVarint());
         }
@@ -154,60 +155,15 @@ public sealed interface RootCommand extends Message {
         }
     }
 
-    /**
-     * Makes nextVersion the version, with no change to the graph, and begins an epoch of component ids. So no version
-     * number or id of a lost history is used again. journal/version-gaps.md has the design.
-     *
-     * @param lastReadableVersion the versions between this and nextVersion, both excluded, cannot be read
-     */
-    record SkipVersions(long lastReadableVersion, long nextVersion) implements LedgerCommand {
-        /** Each gap raises the version by at least this much. */
-        public static final long MIN_DISTANCE = 1L << 22;
-
-        /** The lastReadableVersion of a gap that leaves every earlier version readable. */
-        public static final long NOTHING_LOST = Long.MAX_VALUE;
-
-        /** 2020-01-01T00:00:00Z. */
-        private static final long CLOCK_ORIGIN_MILLIS = 1_577_836_800_000L;
-
-        /** Far more than the root can commit, so the clock is ahead of every history. */
-        private static final long VERSIONS_PER_MILLISECOND = 2048;
-
-        /** The year 2089. It leaves half of the versions below 2^53 to gaps without a usable clock. */
-        private static final long MAX_CLOCK_VERSION = 1L << 52;
-
-        private static final long MAX_CLOCK_LAG = 600_000 * VERSIONS_PER_MILLISECOND;
-
-        /** Without a usable clock a gap skips this many versions, two years' worth, and a random part of 16 times that. */
-        private static final long BLIND_DISTANCE = 1L << 36;
-
-        /** Chooses nextVersion by the wall clock, so that gaps take no more of the range however many there are. */
-        public static SkipVersions createAfter(long lastReadableVersion, long version, Platform platform) {
-            long clockVersion = (platform.epochMillis().getAsLong() - CLOCK_ORIGIN_MILLIS) * VERSIONS_PER_MILLISECOND;
-            long nextVersion = clockVersion > Math.max(BLIND_DISTANCE, version - MAX_CLOCK_LAG)
-                            && clockVersion < MAX_CLOCK_VERSION
-                    ? Math.max(version, clockVersion) + platform.random().nextLong(MIN_DISTANCE, 2 * MIN_DISTANCE)
-                    : version + platform.random().nextLong(BLIND_DISTANCE, 16 * BLIND_DISTANCE);
-            return new SkipVersions(lastReadableVersion, nextVersion);
-        }
-
-        /** Returns the gap that this command makes at version, which may be later than the one it was created at. */
-        public SkipVersions resolveAt(long version) {
-            return new SkipVersions(
-                    Math.min(lastReadableVersion, version), Math.max(nextVersion, version + MIN_DISTANCE));
-        }
-
-        public static SkipVersions decode(ByteReader reader) {
-            return new SkipVersions(reader.readVarint(), reader.readVarint());
-        }
-
-        public boolean contains(long version) {
-            return version > lastReadableVersion && version < nextVersion;
+    /** Makes the gap's nextVersion the version, with no change to the graph, and begins an epoch of component ids. */
+    record SkipVersions(VersionGap gap) implements MetadataCommand {
+        static SkipVersions decode(ByteReader reader) {
+            return new SkipVersions(VersionGap.decode(reader));
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(lastReadableVersion).writeVarint(nextVersion);
+            gap.encode(writer);
         }
     }
 
@@ -216,7 +172,7 @@ public sealed interface RootCommand extends Message {
      *
      * @param unauditedRecovery the root's own recovery if its audit is in progress, which this entry would otherwise hide
      */
-    record FenceShard(int shardId, int minTerm, Recovery unauditedRecovery) implements LedgerCommand {
+    record FenceShard(int shardId, int minTerm, Recovery unauditedRecovery) implements MetadataCommand {
         public static FenceShard decode(ByteReader reader) {
             return new FenceShard(
                     reader.readVarint32(),
@@ -243,9 +199,9 @@ public sealed interface RootCommand extends Message {
     }
 
     /** A step of a label stage, which may make a version. It is the only command of its entry. */
-    record ChangeStage(StageOperation.ForRoot step) implements RootCommand {
+    record ChangeStage(StageRequest.ForRoot step) implements RootCommand {
         static ChangeStage decode(ByteReader reader) {
-            return new ChangeStage(MessageCodec.decode(reader, StageOperation.ForRoot.class));
+            return new ChangeStage(MessageCodec.decode(reader, StageRequest.ForRoot.class));
         }
 
         @Override

@@ -7,7 +7,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.List;
 
-/** The only item in a slice of a {@link Operation.Scan.Kind#SALVAGE} scan. */
+/** The only item in a slice of a {@link GroupRequest.Scan.Kind#SALVAGE} scan. */
 public record SalvagedWrites(List<VersionedEdge> edges, List<BanChange> banChanges, List<BareNode> bareNodes) {
     public static SalvagedWrites wrapEdges(List<VersionedEdge> edges) {
         return new SalvagedWrites(edges, List.of(), List.of());

@@ -2,7 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.storage.DeltaBlock;
+import io.stitchgraph.storage.history.DeltaBlock;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,7 +13,12 @@ import java.util.List;
  * @param cutIndex at least the shard's cut at version, or {@link #UNKNOWN_CUT}
  */
 public record ShardUpdate(
-        int shardId, long baseVersion, long version, long cutIndex, List<DeltaBlock> blocks, List<Outcome> outcomes)
+        int shardId,
+        long baseVersion,
+        long version,
+        long cutIndex,
+        List<DeltaBlock> blocks,
+        List<VersionAssignment> assignments)
         implements Message {
     public static final long UNKNOWN_CUT = -1;
     public static final int FETCH_BYTES = 256 << 10;
@@ -48,7 +53,7 @@ public record ShardUpdate(
                 reader.readVarint(),
                 reader.readVarint() - 1,
                 reader.readList(DeltaBlock::decode),
-                reader.readList(Outcome::decode));
+                reader.readList(VersionAssignment::decode));
     }
 
     @Override
@@ -57,7 +62,7 @@ public record ShardUpdate(
                 .writeVarint(baseVersion)
                 .writeVarint(version)
                 .writeVarint(cutIndex + 1);
-        writer.writeList(blocks, DeltaBlock::encode).writeList(outcomes, Outcome::encode);
+        writer.writeList(blocks, DeltaBlock::encode).writeList(assignments, VersionAssignment::encode);
     }
 
     /** Returns whether the deltas fill at least half of {@link #FETCH_BYTES}. */

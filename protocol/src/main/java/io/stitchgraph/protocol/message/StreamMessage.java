@@ -3,6 +3,8 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.metadata.ClusterMetadata;
+import io.stitchgraph.protocol.metadata.VersionGap;
 import java.util.List;
 
 /** The messages that carry versions from the root to every server. */
@@ -12,10 +14,10 @@ public sealed interface StreamMessage extends Message {
      *
      * @param isForRoot true if addressed to a root replica, false if addressed to a relay
      * @param overviewId the id of the subscriber's newest {@link ClusterOverview}
-     * @param ledgerVersion the version of the subscriber's {@link Ledger}
+     * @param metadataVersion the version of the subscriber's {@link Ledger}
      */
     record Subscribe(
-            boolean isForRoot, List<Integer> shardIds, long placementEpoch, long overviewId, long ledgerVersion)
+            boolean isForRoot, List<Integer> shardIds, long placementEpoch, long overviewId, long metadataVersion)
             implements StreamMessage {
         static Subscribe decode(ByteReader reader) {
             return new Subscribe(
@@ -29,7 +31,7 @@ public sealed interface StreamMessage extends Message {
         @Override
         public void encode(ByteWriter writer) {
             MessageCodec.encodeIds(shardIds, writer.writeBoolean(isForRoot));
-            writer.writeVarint(placementEpoch).writeLong(overviewId).writeLong(ledgerVersion);
+            writer.writeVarint(placementEpoch).writeLong(overviewId).writeLong(metadataVersion);
         }
     }
 
@@ -125,17 +127,17 @@ public sealed interface StreamMessage extends Message {
         }
     }
 
-    /** The root's ledger as of version. */
-    record Ledger(long version, RootLedger content) implements StreamMessage {
+    /** The root's metadata as of version. */
+    record Metadata(long version, ClusterMetadata content) implements StreamMessage {
         /** Covers no version. */
-        public static final Ledger UNKNOWN = new Ledger(-RootCommand.SkipVersions.MIN_DISTANCE, RootLedger.EMPTY);
+        public static final Metadata UNKNOWN = new Metadata(-VersionGap.MIN_DISTANCE, ClusterMetadata.EMPTY);
 
-        static Ledger decode(ByteReader reader) {
-            return new Ledger(reader.readVarint(), RootLedger.decode(reader));
+        static Metadata decode(ByteReader reader) {
+            return new Metadata(reader.readVarint(), ClusterMetadata.decode(reader));
         }
 
         public boolean coversVersion(long readVersion) {
-            return readVersion < version + RootCommand.SkipVersions.MIN_DISTANCE;
+            return readVersion < version + VersionGap.MIN_DISTANCE;
         }
 
         @Override

@@ -24,7 +24,7 @@ public sealed interface WitnessMessage extends Message {
      *
      * @param last the end of a voter's log
      * @param voters those of the newest membership in the log
-     * @param loggedCutIndex the log, committed or not, holds the outcomes up to this index
+     * @param loggedCutIndex the log, committed or not, holds the assignments up to this index
      * @param historyVersion the version of the last block of the delta history on disk
      */
     record Survivor(

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Resolved writes from one gateway to one shard: either edges or one request's bans.
  *
- * @param resolvedVersion the oldest version at which a fact in the batch was read, or {@link #NO_FACTS}
+ * @param resolvedVersion the oldest version at which a fact in the batch was read, or {@link #NO_LOOKUPS}
  * @param changes the {@code GraphChanges} records that the root must see
  * @param edges the encoded edges
  */
@@ -22,7 +22,7 @@ public record WriteBatch(
         Bytes edges,
         @Nullable BanWrite banWrite) {
     /** The resolvedVersion of writes that cannot expire. It is above every version. */
-    public static final long NO_FACTS = 1L << 53;
+    public static final long NO_LOOKUPS = 1L << 53;
 
     // The byte that follows the edges.
     private static final int EDGES = 0;

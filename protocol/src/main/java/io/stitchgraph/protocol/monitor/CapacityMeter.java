@@ -5,7 +5,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Capacity;
-import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.message.ResourceExhaustion;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import java.util.Collection;
@@ -66,9 +66,9 @@ final class CapacityMeter {
                 Math.max(0, (long) (MAX_SHARE_FOR_EDGES * maxMemoryBytes) - memoryBytes),
                 shardDiskBytes,
                 shardMemoryBytes,
-                Stream.of(findDiskShortage(), findMemoryShortage(), findIndexShortage())
+                Stream.of(findDiskExhaustion(), findMemoryExhaustion(), findIndexExhaustion())
                         .filter(Objects::nonNull)
-                        .min(Shortage.WORST_FIRST)
+                        .min(ResourceExhaustion.WORST_FIRST)
                         .orElse(null));
     }
 
@@ -80,14 +80,14 @@ final class CapacityMeter {
         gauges.put("label_index_limit_percent", toPercent(indexShare / MAX_SHARE_FOR_EDGES));
     }
 
-    private @Nullable Shortage findDiskShortage() {
+    private @Nullable ResourceExhaustion findDiskExhaustion() {
         if (disk.freeBytes() >= diskMarginBytes) {
             return null;
         }
         int maxBanCount = disk.freeBytes() >= diskMarginBytes / LARGE_BAN_MARGIN_DIVISOR
                 ? Integer.MAX_VALUE
-                : disk.freeBytes() >= MIN_FREE_BYTES_FOR_SMALL_BANS ? Shortage.SMALL_BAN_COUNT : 0;
-        return new Shortage(
+                : disk.freeBytes() >= MIN_FREE_BYTES_FOR_SMALL_BANS ? ResourceExhaustion.SMALL_BAN_COUNT : 0;
+        return new ResourceExhaustion(
                 serverId,
                 maxBanCount,
                 "the disk of server " + serverId + " is full: it has " + (disk.freeBytes() >> 20)
@@ -95,29 +95,29 @@ final class CapacityMeter {
                         + " MiB. Free or add disk space, inodes or quota there, add servers, or remove that server");
     }
 
-    private @Nullable Shortage findMemoryShortage() {
-        return findShortage(
+    private @Nullable ResourceExhaustion findMemoryExhaustion() {
+        return findExhaustion(
                 (double) memoryBytes / maxMemoryBytes,
                 () -> "the memory of server " + serverId + " is full: its label indexes use " + (memoryBytes >> 20)
                         + " of " + (maxMemoryBytes >> 20) + " MiB. Restart it with more memory, or add servers");
     }
 
-    private @Nullable Shortage findIndexShortage() {
-        return findShortage(
+    private @Nullable ResourceExhaustion findIndexExhaustion() {
+        return findExhaustion(
                 indexShare,
                 () -> "a label index on server " + serverId + " is full: it is at " + toPercent(indexShare)
                         + "% of the largest size of one shard."
                         + " Export the graph, and import it into a new cluster with more shards");
     }
 
-    private @Nullable Shortage findShortage(double share, Supplier<String> reason) {
+    private @Nullable ResourceExhaustion findExhaustion(double share, Supplier<String> reason) {
         if (share < MAX_SHARE_FOR_EDGES) {
             return null;
         }
         int maxBanCount = share < MAX_SHARE_FOR_LARGE_BANS
                 ? Integer.MAX_VALUE
-                : share < MAX_SHARE_FOR_SMALL_BANS ? Shortage.SMALL_BAN_COUNT : 0;
-        return new Shortage(serverId, maxBanCount, reason.get());
+                : share < MAX_SHARE_FOR_SMALL_BANS ? ResourceExhaustion.SMALL_BAN_COUNT : 0;
+        return new ResourceExhaustion(serverId, maxBanCount, reason.get());
     }
 
     private static long toPercent(double share) {

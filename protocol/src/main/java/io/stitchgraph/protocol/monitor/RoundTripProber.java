@@ -63,7 +63,7 @@ final class RoundTripProber {
             return;
         }
         long roundTripNanos = context.getNanoTime() - probe.sentNanos();
-        // The probes of FetchGate and of an earlier process of this server are no samples.
+        // The probes of FetchLimiter and of an earlier process of this server are no samples.
         if (roundTripNanos < WINDOW_NANOS
                 && sendDelays.stream().anyMatch(delay -> delay.sentNanos() == probe.sentNanos())) {
             samples.addLast(new Sample(senderId, probe.sentNanos(), roundTripNanos));

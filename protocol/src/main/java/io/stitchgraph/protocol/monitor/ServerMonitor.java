@@ -10,14 +10,14 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.DiskHealth;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.message.Avoidance;
 import io.stitchgraph.protocol.message.Capacity;
+import io.stitchgraph.protocol.message.ExcludedServers;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
 import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
 import io.stitchgraph.protocol.message.MonitorMessage.Reports;
-import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.message.ResourceExhaustion;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
@@ -77,12 +77,12 @@ public final class ServerMonitor {
     private boolean isReportUrgent;
     private boolean wasReady = true;
     private long roundTripMicros = MonitorMessage.UNKNOWN_ROUND_TRIP;
-    private Avoidance avoidance = Avoidance.NONE;
+    private ExcludedServers excludedServers = ExcludedServers.NONE;
     private long reportNanos;
     private long lastStallNanos;
     private long reportedCheckCount;
     private long contactNanos;
-    private @Nullable Shortage localShortage;
+    private @Nullable ResourceExhaustion localExhaustion;
     private @Nullable String suspensionReason;
     private long unsuspendedNanos;
     private @Nullable ClusterHealth summary;
@@ -109,7 +109,7 @@ public final class ServerMonitor {
         prober = new RoundTripProber(context);
         diskMeter = new DiskMeter(context);
         rootLink.setRenewalListener(this::sendReports);
-        context.view().addAvoidanceListener(this::handleAvoidanceChange);
+        context.view().addExclusionListener(this::handleExclusionChange);
     }
 
     public void handleMessage(int senderId, MonitorMessage message) {
@@ -117,7 +117,7 @@ public final class ServerMonitor {
         switch (message) {
             case MonitorMessage.Probe probe -> {
                 prober.handleProbe(senderId, probe);
-                context.fetchGate().handleProbe(senderId, probe);
+                context.fetchLimiter().handleProbe(senderId, probe);
             }
             case Reports(List<AgedReport> reports) -> {
                 contactNanos = nowNanos;
@@ -128,7 +128,7 @@ public final class ServerMonitor {
                     }
                 }
                 ClusterHealth current = findSummary();
-                if (current != null && current.avoidance().revision() != avoidance.revision()) {
+                if (current != null && current.excludedServers().revision() != excludedServers.revision()) {
                     updateView();
                 }
                 if (current != null) {
@@ -139,8 +139,9 @@ public final class ServerMonitor {
                 contactNanos = nowNanos;
                 long receivedNanos = nowNanos - received.ageMillis() * MILLISECOND;
                 // The margin keeps a copy that went round a cycle from passing as a newer summary.
-                long marginNanos =
-                        received.avoidance().revision() > avoidance.revision() ? -SUMMARY_NANOS : SUMMARY_NANOS;
+                long marginNanos = received.excludedServers().revision() > excludedServers.revision()
+                        ? -SUMMARY_NANOS
+                        : SUMMARY_NANOS;
                 if (summarizingSinceNanos == null && (summary == null || receivedNanos - summaryNanos > marginNanos)) {
                     summary = received;
                     summaryNanos = receivedNanos;
@@ -168,8 +169,8 @@ public final class ServerMonitor {
      * Returns the servers whose shortage would make the cluster refuse writes if a group needed them for its majority. It
      * is empty while writes are refused anyway, because the remedy may be a restart of each server with more memory.
      */
-    public List<Integer> listToleratedShortageIds() {
-        return summary == null || summary.shortage() != null ? List.of() : summary.shortageIds();
+    public List<Integer> listToleratedExhaustionIds() {
+        return summary == null || summary.exhaustion() != null ? List.of() : summary.exhaustionIds();
     }
 
     /** Returns the memory that the label indexes can still take before new edges are refused. */
@@ -183,14 +184,14 @@ public final class ServerMonitor {
         diskMeter.addGauges(gauges);
         new CapacityMeter(context, shards, rootReplica.get()).addGauges(gauges);
         gauges.put("avoided_servers", (long) context.view().getAvoidedIds().size());
-        gauges.put("slow", avoidance.listSlowIds().contains(context.serverId()) ? 1L : 0L);
+        gauges.put("slow", excludedServers.listSlowIds().contains(context.serverId()) ? 1L : 0L);
         gauges.put("disk_stalled", context.view().getDiskHealth().isStalled() ? 1L : 0L);
         gauges.put("peer_round_trip_microseconds", roundTripMicros);
         ClusterHealth current = findSummary();
         List<Integer> differingIds = current == null ? List.of() : current.differingIds();
         gauges.put("differing_servers", (long) differingIds.size());
         gauges.put("access_settings_differ", differingIds.contains(context.serverId()) ? 1L : 0L);
-        gauges.put("writes_refused", context.view().getShortage() == null ? 0L : 1L);
+        gauges.put("writes_refused", context.view().getExhaustion() == null ? 0L : 1L);
     }
 
     /** Returns the state of each server of the placement. */
@@ -208,7 +209,7 @@ public final class ServerMonitor {
         return states;
     }
 
-    private void handleAvoidanceChange() {
+    private void handleExclusionChange() {
         if (wasReady != context.view().isReady()) {
             wasReady = context.view().isReady();
             reportSoon();
@@ -246,11 +247,11 @@ public final class ServerMonitor {
         upstreamIds = newUpstreamIds;
         updateDiskHealth();
         // Among many servers that share a host, a round trip shows the load of the moment, and frames are costly.
-        prober.setEnabled(avoidance.isProbing() && context.getTimeouts().batchNanos() == 0);
+        prober.setEnabled(excludedServers.isProbing() && context.getTimeouts().batchNanos() == 0);
         roundTripMicros = prober.computeRoundTripMicros();
         RootReplica root = rootReplica.get();
         Capacity capacity = new CapacityMeter(context, shards, root).getCapacity();
-        localShortage = capacity.shortage();
+        localExhaustion = capacity.exhaustion();
         long checkCount = context.counters()[Counter.CHECKS.ordinal()];
         Map<Integer, Replica> replicas = collectReplicas(root);
         var report = new Report(
@@ -331,23 +332,23 @@ public final class ServerMonitor {
         // A write that is admitted without a recent summary can commit before the next one arrives. So the last
         // decision
         // stands, and after a start this server's own shortage does.
-        Shortage shortage = summary == null ? localShortage : summary.shortage();
-        Shortage previous = context.view().getShortage();
-        if (shortage != null && (previous == null || previous.maxBanCount() > shortage.maxBanCount())) {
-            LOGGER.warn("From now on, {}", shortage.formatRefusal());
-        } else if (shortage == null && previous != null) {
+        ResourceExhaustion exhaustion = summary == null ? localExhaustion : summary.exhaustion();
+        ResourceExhaustion previous = context.view().getExhaustion();
+        if (exhaustion != null && (previous == null || previous.maxBanCount() > exhaustion.maxBanCount())) {
+            LOGGER.warn("From now on, {}", exhaustion.formatRefusal());
+        } else if (exhaustion == null && previous != null) {
             LOGGER.info("Writes are accepted again");
         }
-        context.view().setServerHealth(current == null ? Set.of() : current.getDownServerIds(), shortage);
+        context.view().setServerHealth(current == null ? Set.of() : current.getDownServerIds(), exhaustion);
         context.view().setStalledServerIds(current == null ? List.of() : current.stalledIds());
         context.view().setHasChecks(current != null && current.hasChecks());
-        updateAvoidance(current);
+        updateExcludedServers(current);
     }
 
-    private void updateAvoidance(@Nullable ClusterHealth current) {
-        Avoidance previous = avoidance;
-        avoidance = current == null ? Avoidance.NONE : current.avoidance();
-        boolean isSlow = avoidance.listSlowIds().contains(context.serverId());
+    private void updateExcludedServers(@Nullable ClusterHealth current) {
+        ExcludedServers previous = excludedServers;
+        excludedServers = current == null ? ExcludedServers.NONE : current.excludedServers();
+        boolean isSlow = excludedServers.listSlowIds().contains(context.serverId());
         if (isSlow != previous.listSlowIds().contains(context.serverId())) {
             LOGGER.info(
                     "This server is {}: its round trip to its peers is {}",
@@ -358,11 +359,11 @@ public final class ServerMonitor {
         }
         long nowNanos = context.getNanoTime();
         reporterNanos.values().removeIf(heardNanos -> nowNanos - heardNanos > OVERDUE_MILLIS * MILLISECOND);
-        if (current != null && avoidance.revision() > previous.revision()) {
+        if (current != null && excludedServers.revision() > previous.revision()) {
             ClusterHealth message = current.withAge(getSummaryAgeMillis());
             reporterNanos.keySet().forEach(serverId -> context.send(serverId, message));
         }
-        context.view().setAvoidance(avoidance);
+        context.view().setExcludedServers(excludedServers);
     }
 
     private void updateSuspension(boolean isRequested) {
@@ -370,13 +371,13 @@ public final class ServerMonitor {
         if (!isRequested) {
             unsuspendedNanos = nowNanos;
         }
-        Shortage shortage = nowNanos - unsuspendedNanos >= SUSPENSION_DELAY_NANOS ? localShortage : null;
-        if (shortage != null && suspensionReason == null) {
-            LOGGER.error("The replicas of this server stop until it has room, because {}", shortage.reason());
-        } else if (shortage == null && suspensionReason != null) {
+        ResourceExhaustion exhaustion = nowNanos - unsuspendedNanos >= SUSPENSION_DELAY_NANOS ? localExhaustion : null;
+        if (exhaustion != null && suspensionReason == null) {
+            LOGGER.error("The replicas of this server stop until it has room, because {}", exhaustion.reason());
+        } else if (exhaustion == null && suspensionReason != null) {
             LOGGER.info("The replicas of this server resume");
         }
-        suspensionReason = shortage == null ? null : shortage.reason();
+        suspensionReason = exhaustion == null ? null : exhaustion.reason();
     }
 
     /** Returns null unless the summary is recent enough to tell which servers are down. */

@@ -8,8 +8,8 @@ import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
 import io.stitchgraph.protocol.message.MonitorMessage.GroupVoters;
+import io.stitchgraph.protocol.message.MonitorMessage.MissedHeartbeat;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
-import io.stitchgraph.protocol.message.MonitorMessage.Silence;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.replication.Replica;
@@ -95,17 +95,17 @@ final class ServerReplacer {
         }
         Map<Integer, Integer> freeSlotCounts = computeFreeSlotCounts(placement, reports);
         freeSlotCounts.keySet().removeAll(downIds);
-        for (Silence silence : summary.silences()) {
+        for (MissedHeartbeat missedHeartbeat : summary.missedHeartbeats()) {
             if (delayMillis > 0
-                    && silence.durationMillis() >= MonitorMessage.DOWN_MILLIS
-                    && silence.durationMillis() >= delayMillis) {
+                    && missedHeartbeat.durationMillis() >= MonitorMessage.DOWN_MILLIS
+                    && missedHeartbeat.durationMillis() >= delayMillis) {
                 Placement next = PlacementPlanner.replaceServer(
-                        placement, silence.serverId(), this::hasLeader, freeSlotCounts, context.settings());
+                        placement, missedHeartbeat.serverId(), this::hasLeader, freeSlotCounts, context.settings());
                 if (next.epoch() > placement.epoch()) {
                     LOGGER.warn(
                             "Moving the replicas of server {}, which has been down for {} s, to other servers",
-                            silence.serverId(),
-                            silence.durationMillis() / 1000);
+                            missedHeartbeat.serverId(),
+                            missedHeartbeat.durationMillis() / 1000);
                     context.addCount(Counter.SERVER_REPLACEMENTS, 1);
                     return next;
                 }
@@ -138,7 +138,7 @@ final class ServerReplacer {
             Placement placement, Map<Integer, Report> reports, Map<Integer, Integer> freeSlotCounts) {
         // The terms of a diverged server belong to another history.
         Map<Integer, List<GroupVoters>> reportedVoters =
-                ShortagePolicy.groupReportedVoters(reports.values().stream().filter(report -> !report.isDiverged()));
+                ExhaustionPolicy.groupReportedVoters(reports.values().stream().filter(report -> !report.isDiverged()));
         for (Map.Entry<Integer, Long> blocked : blockedSinceNanos.entrySet()) {
             long blockedMillis = (context.getNanoTime() - blocked.getValue()) / MILLISECOND;
             if (delayMillis > 0 && blockedMillis >= delayMillis) {
@@ -146,7 +146,7 @@ final class ServerReplacer {
                         placement,
                         blocked.getKey(),
                         groupId -> hasLeader(groupId)
-                                && ShortagePolicy.listVoterSets(
+                                && ExhaustionPolicy.listVoterSets(
                                                 placement.getGroup(groupId),
                                                 reportedVoters.getOrDefault(groupId, List.of()))
                                         .noneMatch(voterIds -> voterIds.contains(blocked.getKey())),
@@ -200,9 +200,10 @@ final class ServerReplacer {
             stableSinceNanos = nowNanos;
         }
         lastCallNanos = nowNanos;
-        longAbsentIds = summary.silences().stream()
-                .filter(silence -> silence.durationMillis() >= Math.max(delayMillis, MonitorMessage.DOWN_MILLIS))
-                .map(Silence::serverId)
+        longAbsentIds = summary.missedHeartbeats().stream()
+                .filter(missedHeartbeat ->
+                        missedHeartbeat.durationMillis() >= Math.max(delayMillis, MonitorMessage.DOWN_MILLIS))
+                .map(MissedHeartbeat::serverId)
                 .toList();
         unavailableIds.forEach(id -> lastUnavailableNanos.put(id, nowNanos));
         lastUnavailableNanos.values().removeIf(timeNanos -> nowNanos - timeNanos > stableNanos);

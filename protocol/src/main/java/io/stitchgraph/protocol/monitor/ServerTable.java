@@ -4,13 +4,13 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import static io.stitchgraph.protocol.message.MonitorMessage.DOWN_MILLIS;
 
 import io.stitchgraph.protocol.api.ServerAddress;
-import io.stitchgraph.protocol.message.Avoidance;
+import io.stitchgraph.protocol.message.ExcludedServers;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
 import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
+import io.stitchgraph.protocol.message.MonitorMessage.MissedHeartbeat;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
-import io.stitchgraph.protocol.message.MonitorMessage.Silence;
-import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.message.ResourceExhaustion;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,7 +68,9 @@ final class ServerTable {
     /** Continues from another server's summary, made at summaryNanos, so that a change of leader resets no silence. */
     void inheritSummary(ClusterHealth summary, long summaryNanos, List<ServerAddress> servers) {
         Map<Integer, Long> silentMillis = new HashMap<>();
-        summary.silences().forEach(silence -> silentMillis.put(silence.serverId(), silence.durationMillis()));
+        summary.missedHeartbeats()
+                .forEach(missedHeartbeat ->
+                        silentMillis.put(missedHeartbeat.serverId(), missedHeartbeat.durationMillis()));
         for (ServerAddress server : servers) {
             long heardNanos = summaryNanos - silentMillis.getOrDefault(server.id(), 0L) * MILLISECOND;
             Entry known = entries.get(server.id());
@@ -103,23 +105,23 @@ final class ServerTable {
             @Nullable ClusterHealth previous,
             long previousNanos,
             long nowNanos) {
-        Avoidance avoidance = previous == null ? Avoidance.NONE : previous.avoidance();
+        ExcludedServers excludedServers = previous == null ? ExcludedServers.NONE : previous.excludedServers();
         List<Integer> unreadyIds = new ArrayList<>();
         List<Integer> stalledIds = new ArrayList<>();
-        List<Silence> silences = new ArrayList<>();
+        List<MissedHeartbeat> missedHeartbeats = new ArrayList<>();
         Set<Integer> downIds = new HashSet<>();
-        Map<Integer, Shortage> shortages = new HashMap<>();
+        Map<Integer, ResourceExhaustion> exhaustions = new HashMap<>();
         boolean hasAllReports = true;
         for (ServerAddress server : placement.servers()) {
             Entry entry =
                     entries.computeIfAbsent(server.id(), _ -> new Entry(null, nowNanos - DOWN_MILLIS * MILLISECOND));
             long silentMillis = getAgeMillis(entry, nowNanos);
             if (silentMillis >= OVERDUE_MILLIS) {
-                silences.add(new Silence(server.id(), silentMillis));
+                missedHeartbeats.add(new MissedHeartbeat(server.id(), silentMillis));
             }
             if (silentMillis >= DOWN_MILLIS
                     || (entry.report() == null
-                            ? avoidance.unreadyIds().contains(server.id())
+                            ? excludedServers.unreadyIds().contains(server.id())
                             : !entry.report().isReady())) {
                 unreadyIds.add(server.id());
             }
@@ -133,16 +135,16 @@ final class ServerTable {
                 downIds.add(server.id());
             } else if (entry.report() == null) {
                 hasAllReports = false;
-            } else if (entry.report().capacity().shortage() != null) {
-                shortages.put(server.id(), entry.report().capacity().shortage());
+            } else if (entry.report().capacity().exhaustion() != null) {
+                exhaustions.put(server.id(), entry.report().capacity().exhaustion());
             }
         }
         Map<Integer, Report> reports = getRecentReports(placement.servers(), nowNanos);
         long elapsedMillis = Math.max(0, (nowNanos - previousNanos) / MILLISECOND);
-        avoidance = avoidance.update(
+        excludedServers = excludedServers.update(
                 unreadyIds,
                 new SpeedPolicy(placement, relayIds, collectRoundTrips(reports))
-                        .updateVerdicts(avoidance.verdicts(), elapsedMillis),
+                        .updateVerdicts(excludedServers.verdicts(), elapsedMillis),
                 reports.values().stream().anyMatch(report -> !report.isIdle()));
         boolean hasChecks = reports.values().stream().anyMatch(Report::hasChecks);
         List<Integer> differingIds = listDifferingIds(reports);
@@ -155,24 +157,25 @@ final class ServerTable {
         if (previous != null && !hasAllReports) {
             return new ClusterHealth(
                     0,
-                    silences,
-                    previous.shortage(),
-                    previous.shortageIds(),
+                    missedHeartbeats,
+                    previous.exhaustion(),
+                    previous.exhaustionIds(),
                     previous.suspendedIds(),
                     stalledIds,
-                    avoidance,
+                    excludedServers,
                     hasChecks,
                     differingIds);
         }
-        Shortage limiting = ShortagePolicy.findLimitingShortage(placement, reports.values(), shortages, downIds);
+        ResourceExhaustion limiting =
+                ExhaustionPolicy.findLimitingExhaustion(placement, reports.values(), exhaustions, downIds);
         return new ClusterHealth(
                 0,
-                silences,
+                missedHeartbeats,
                 limiting,
-                shortages.keySet().stream().sorted().toList(),
-                ShortagePolicy.listSuspendedIds(shortages, limiting),
+                exhaustions.keySet().stream().sorted().toList(),
+                ExhaustionPolicy.listSuspendedIds(exhaustions, limiting),
                 stalledIds,
-                avoidance,
+                excludedServers,
                 hasChecks,
                 differingIds);
     }

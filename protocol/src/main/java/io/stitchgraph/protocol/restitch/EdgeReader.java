@@ -3,7 +3,7 @@ package io.stitchgraph.protocol.restitch;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.job.Worker;
-import io.stitchgraph.storage.EdgeCursor;
+import io.stitchgraph.storage.edge.EdgeCursor;
 import java.util.ArrayDeque;
 import java.util.function.LongPredicate;
 

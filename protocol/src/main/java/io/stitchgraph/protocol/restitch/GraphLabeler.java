@@ -8,7 +8,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.job.Exchange;
 import io.stitchgraph.protocol.job.Outbox;
 import io.stitchgraph.protocol.job.Worker;
-import io.stitchgraph.storage.EdgeCursor;
+import io.stitchgraph.storage.edge.EdgeCursor;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 

@@ -11,25 +11,33 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.WaitAnnouncer;
-import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
-import io.stitchgraph.protocol.message.Lineage;
-import io.stitchgraph.protocol.message.LineageMessage;
 import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
+import io.stitchgraph.protocol.message.RecoveryCheckMessage;
+import io.stitchgraph.protocol.message.RecoveryEpochsMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
-import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.message.WitnessMessage;
+import io.stitchgraph.protocol.metadata.RecoveryEpochs;
+import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.root.commit.RootLeader;
+import io.stitchgraph.protocol.root.recovery.RootRecoveryCheck;
+import io.stitchgraph.protocol.root.recovery.RootWitness;
+import io.stitchgraph.protocol.root.state.RootState;
+import io.stitchgraph.protocol.root.state.RootStorage;
+import io.stitchgraph.protocol.root.state.ShardBacklog;
+import io.stitchgraph.protocol.root.state.StitchWorkers;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.StateMachine;
-import io.stitchgraph.storage.RunRepairer;
+import io.stitchgraph.storage.edge.RunRepairer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -41,7 +49,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This server's replica of the root group, which orders versions and decides merges. Owned by the event loop. */
 public final class RootReplica implements StateMachine {
-    static final int ENTRY_FORMAT_VERSION = 1;
 
     /** An entry above this share of checkpointBytes, 4 KiB by default, is stitched on the workers. */
     private static final int LARGE_ENTRY_DIVISOR = 8192;
@@ -66,8 +73,8 @@ public final class RootReplica implements StateMachine {
     private boolean isFromCheckpoint;
 
     private @Nullable RootLeader leader;
-    private @Nullable RootAudit audit;
-    /** Present together with the leader or the audit. */
+    private @Nullable RootRecoveryCheck recoveryCheck;
+    /** Present together with the leader or the recovery check. */
     private @Nullable RootWitness witness;
 
     /** The term in which this replica appended a gap. It leads that term once the gap has been applied. */
@@ -142,7 +149,7 @@ public final class RootReplica implements StateMachine {
         RootState currentState = Objects.requireNonNull(state);
         var reader = new ByteReader(entry);
         int formatVersion = reader.readByte();
-        if (formatVersion != ENTRY_FORMAT_VERSION) {
+        if (formatVersion != RootState.ENTRY_FORMAT_VERSION) {
             throw new IllegalStateException("root entry at index=" + index + " has formatVersion=" + formatVersion);
         }
         List<RootCommand> commands = new ArrayList<>();
@@ -162,7 +169,7 @@ public final class RootReplica implements StateMachine {
             adoptPlacement(currentState);
             if (leader != null && leader.getTerm() == term) {
                 leader.handleApplied(changes);
-                if (commands.getFirst() instanceof RootCommand.ChangeStage(StageOperation.ForRoot step)) {
+                if (commands.getFirst() instanceof RootCommand.ChangeStage(StageRequest.ForRoot step)) {
                     leader.handleStageApplied(step);
                 }
             } else if (term == gapTerm && term == replica.getTerm() && getUnauditedRecovery() == Recovery.NONE) {
@@ -202,19 +209,20 @@ public final class RootReplica implements StateMachine {
                 startLeading();
             } else if (gapTerm != replica.getTerm()) {
                 long term = replica.getTerm();
-                audit = new RootAudit(context, replica, state, recovery, gap -> appendGap(gap, term));
+                recoveryCheck = new RootRecoveryCheck(context, replica, state, recovery, gap -> appendGap(gap, term));
                 witness = new RootWitness(context, state, recovery, command -> appendCommand(command, term));
-                // Pinned reads continue during the audit. Subscribers get the ledger from this server's view.
+                // Pinned reads continue during the recovery check. Subscribers get the metadata from this server's
+                // view.
                 context.send(
                         context.serverId(),
-                        new StreamMessage.Ledger(RootAudit.getCertainVersion(state), state.getLedger()));
+                        new StreamMessage.Metadata(RootRecoveryCheck.getCertainVersion(state), state.getMetadata()));
             }
         }
     }
 
-    public void handleAuditPositions(int senderId, AuditMessage.Positions positions) {
-        if (audit != null) {
-            audit.handlePositions(senderId, positions);
+    public void handleRecoveryPositions(int senderId, RecoveryCheckMessage.Positions positions) {
+        if (recoveryCheck != null) {
+            recoveryCheck.handlePositions(senderId, positions);
         }
     }
 
@@ -226,13 +234,13 @@ public final class RootReplica implements StateMachine {
         }
     }
 
-    public void handleFetchOutcomes(int senderId, int shardId) {
+    public void handleFetchAssignments(int senderId, int shardId) {
         if (state != null && hasAppliedEarlierTerms(state) && replica.hasMajorityContact()) {
             ShardBacklog backlog = state.getBacklog(shardId);
             context.send(
                     senderId,
-                    new AuditMessage.Outcomes(
-                            backlog.createOutcomeUpdate(state.getVersion()), backlog.getTrimmedVersion()));
+                    new RecoveryCheckMessage.Assignments(
+                            backlog.createAssignmentUpdate(state.getVersion()), backlog.getTrimmedVersion()));
         }
     }
 
@@ -295,7 +303,7 @@ public final class RootReplica implements StateMachine {
         }
     }
 
-    public void changeStage(Caller caller, StageOperation.ForRoot call) {
+    public void changeStage(Caller caller, StageRequest.ForRoot call) {
         RootLeader currentLeader = getLeader();
         if (currentLeader == null) {
             caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
@@ -348,7 +356,7 @@ public final class RootReplica implements StateMachine {
         }
         ShardBacklog backlog = state.getBacklog(shardId);
         boolean isAudited = leader != null || getUnauditedRecovery() == Recovery.NONE;
-        long certainVersion = RootAudit.getCertainVersion(state);
+        long certainVersion = RootRecoveryCheck.getCertainVersion(state);
         Consumer<ShardUpdate> sendUpdate = update -> context.send(
                 senderId,
                 new ReplicaMessage.FetchedDeltas(shardId, isAudited ? update : update.truncateAt(certainVersion)));
@@ -379,7 +387,7 @@ public final class RootReplica implements StateMachine {
 
     private void handleWorkerDone() {
         replica.resumeApplying();
-        if (leader == null && audit == null && state != null && hasAppliedEarlierTerms(state)) {
+        if (leader == null && recoveryCheck == null && state != null && hasAppliedEarlierTerms(state)) {
             handleLeaderChange();
         }
     }
@@ -395,17 +403,17 @@ public final class RootReplica implements StateMachine {
         return Collections.max(List.of(recorded, replica.getRecovery()));
     }
 
-    private void appendGap(RootCommand.SkipVersions gap, long auditTerm) {
-        if (appendCommand(gap, auditTerm)) {
+    private void appendGap(VersionGap gap, long auditTerm) {
+        if (appendCommand(new RootCommand.SkipVersions(gap), auditTerm)) {
             gapTerm = auditTerm;
             stopLeading();
         }
     }
 
     private boolean appendCommand(RootCommand command, long auditTerm) {
-        var writer = new ByteWriter().writeByte(ENTRY_FORMAT_VERSION);
+        var writer = new ByteWriter().writeByte(RootState.ENTRY_FORMAT_VERSION);
         MessageCodec.encode(command, writer);
-        // The audit is only valid in its term, and the notice of a newer term may still be on its way.
+        // The recovery check is only valid in its term, and the notice of a newer term may still be on its way.
         return replica.getTerm() == auditTerm && replica.appendEntry(writer.toByteArray()) != Replica.NOT_APPENDED;
     }
 
@@ -450,9 +458,9 @@ public final class RootReplica implements StateMachine {
 
     private void stopLeading() {
         witness = null;
-        if (audit != null) {
-            audit.close();
-            audit = null;
+        if (recoveryCheck != null) {
+            recoveryCheck.close();
+            recoveryCheck = null;
         }
         if (leader != null) {
             leader.close();
@@ -460,15 +468,15 @@ public final class RootReplica implements StateMachine {
         }
     }
 
-    /** The placement of a state from before the server's lineage may be one that a recovery has lost. */
+    /** The placement of a state from before the server's history may be one that a recovery has lost. */
     private void adoptPlacement(RootState currentState) {
-        List<RootCommand.SkipVersions> gaps = currentState.getLedger().gaps();
-        long lineageId = gaps.isEmpty() ? 0 : gaps.getLast().nextVersion();
-        if (lineageId != context.view().getLineage().getId()) {
+        List<VersionGap> gaps = currentState.getMetadata().gaps();
+        long recoveryEpochsId = gaps.isEmpty() ? 0 : gaps.getLast().nextVersion();
+        if (recoveryEpochsId != context.view().getRecoveryEpochs().getId()) {
             context.send(
                     context.serverId(),
-                    new LineageMessage.Announcement(
-                            Lineage.fromLedger(currentState.getLedger()), currentState.getPlacement()));
+                    new RecoveryEpochsMessage.Announcement(
+                            RecoveryEpochs.fromMetadata(currentState.getMetadata()), currentState.getPlacement()));
         } else if (currentState.getPlacement().epoch()
                 > context.view().getPlacement().epoch()) {
             context.send(context.serverId(), new RootCommand.SetPlacement(currentState.getPlacement()));

@@ -12,25 +12,39 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.message.AuditMessage;
-import io.stitchgraph.protocol.message.BanOperation;
+import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.ComparisonMessage;
-import io.stitchgraph.protocol.message.GatewayOperation;
-import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.GatewayRequest;
+import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
-import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.shard.label.DeltaFollower;
+import io.stitchgraph.protocol.shard.label.LabelStore;
+import io.stitchgraph.protocol.shard.leader.ShardLeader;
+import io.stitchgraph.protocol.shard.log.ShardEntry;
+import io.stitchgraph.protocol.shard.log.ShardLog;
+import io.stitchgraph.protocol.shard.read.EdgeComparison;
+import io.stitchgraph.protocol.shard.read.RankingScanner;
+import io.stitchgraph.protocol.shard.read.SalvageScan;
+import io.stitchgraph.protocol.shard.read.ShardReader;
+import io.stitchgraph.protocol.shard.read.ShardScanner;
+import io.stitchgraph.protocol.shard.recovery.ShardRecoveryCheck;
+import io.stitchgraph.protocol.shard.recovery.ShardSupervisor;
+import io.stitchgraph.protocol.shard.recovery.WitnessClient;
+import io.stitchgraph.protocol.shard.stage.ShardStages;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
-import io.stitchgraph.storage.EdgeSnapshot;
-import io.stitchgraph.storage.EdgeStore;
-import io.stitchgraph.storage.RunRepairer;
+import io.stitchgraph.storage.edge.EdgeSnapshot;
+import io.stitchgraph.storage.edge.EdgeStore;
+import io.stitchgraph.storage.edge.RunRepairer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -64,10 +78,10 @@ public final class ShardReplica implements StateMachine {
     private final WitnessClient witnessClient;
     private final CoalescingTask progressTask;
     private @Nullable Leadership leadership;
-    private @Nullable ShardAudit audit;
+    private @Nullable ShardRecoveryCheck recoveryCheck;
     private boolean isClosed;
 
-    /** The first term in which this replica's audit failed, or 0. */
+    /** The first term in which this replica's recovery check failed, or 0. */
     private long firstFailedAuditTerm;
 
     /** historyDirectory is called on historyWorker. */
@@ -100,8 +114,12 @@ public final class ShardReplica implements StateMachine {
         follower.getComparison().setVoters(replica::getVoters);
         log.watchCheckpointTransfers(replica::isCheckpointInTransfer);
         edgeComparison = new EdgeComparison(context, replica, log, follower.getLabels());
-        reader = new ShardReader(replica, follower, log, edgeComparison, localShards);
-        scanner = new ShardScanner(context.view(), reader, follower, log, this::logOutcomes, this::findSalvageSnapshot);
+        reader = new ShardReader(replica, follower, log, edgeComparison, homeShardId -> {
+            ShardReplica home = localShards.apply(homeShardId);
+            return home == null ? null : home.reader;
+        });
+        scanner = new ShardScanner(
+                context.view(), reader, follower, log, this::logAssignments, this::findSalvageSnapshot);
         rankingScanner = new RankingScanner(context, reader, follower);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         progressTask = new CoalescingTask(context, this::sendProgress);
@@ -151,19 +169,15 @@ public final class ShardReplica implements StateMachine {
             return log.getEdgeStore().openSnapshot(version);
         }
         follower.waitForVersion(version, () -> {});
-        logOutcomes();
+        logAssignments();
         return null;
-    }
-
-    ShardReader getReader() {
-        return reader;
     }
 
     public long getVersion() {
         return follower.getLabels().getVersion();
     }
 
-    /** Returns true once the labels are loaded and have passed the {@link HistoryComparison}. */
+    /** Returns true once the labels are loaded and have passed the {@code HistoryComparison}. */
     public boolean hasConfirmedHistory() {
         return hasLoadedLabels() && !follower.getComparison().isUnconfirmed();
     }
@@ -214,7 +228,7 @@ public final class ShardReplica implements StateMachine {
             return "damaged: " + damage;
         }
         // A full disk cannot store the deltas. The root keeps them meanwhile, and reads are served from memory.
-        boolean lacksOnlyCapacity = context.view().getShortage() != null && !follower.isBehind();
+        boolean lacksOnlyCapacity = context.view().getExhaustion() != null && !follower.isBehind();
         return follower.isCaughtUp() || lacksOnlyCapacity
                 ? null
                 : "its labels have not caught up with the root's deltas";
@@ -266,26 +280,26 @@ public final class ShardReplica implements StateMachine {
                 serverId -> leadership != null && leadership.supervisor().isCaughtUp(serverId));
     }
 
-    public void handleCall(Caller caller, Operation operation) {
-        switch (operation) {
-            case Operation.Lookup lookup -> reader.handleLookup(caller, lookup);
-            case Operation.Scan scan
-            when scan.kind() == Operation.Scan.Kind.SALVAGE && leadership != null && !isRootSuspended() ->
+    public void handleCall(Caller caller, GroupRequest groupRequest) {
+        switch (groupRequest) {
+            case GroupRequest.Lookup lookup -> reader.handleLookup(caller, lookup);
+            case GroupRequest.Scan scan
+            when scan.kind() == GroupRequest.Scan.Kind.SALVAGE && leadership != null && !isRootSuspended() ->
                 caller.sendInvalid("content=salvage needs a suspended shard, but shard=" + shardId + " accepts writes");
-            case Operation.Scan scan -> scanner.handleScan(caller, scan);
-            case Operation.Append append -> runAsLeader(caller, leader -> leader.handleAppend(caller, append));
-            case StageOperation call ->
+            case GroupRequest.Scan scan -> scanner.handleScan(caller, scan);
+            case GroupRequest.Append append -> runAsLeader(caller, leader -> leader.handleAppend(caller, append));
+            case StageRequest call ->
                 runAsLeader(caller, leader -> leader.getStages().handleCall(caller, call));
-            case BanOperation write -> runAsLeader(caller, leader -> leader.handleBans(caller, write));
-            case GatewayOperation _ -> caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
-            case Operation.ChangePlacement _, Operation.ChangeRestore _, Operation.ManageOperations _ ->
+            case BanGroupRequest write -> runAsLeader(caller, leader -> leader.handleBans(caller, write));
+            case GatewayRequest _ -> caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+            case GroupRequest.ChangePlacement _, GroupRequest.ChangeRestore _, GroupRequest.ManageOperations _ ->
                 caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         }
     }
 
     public void handleUpdate(ShardUpdate update) {
         if (leadership != null) {
-            leadership.leader().handleOutcomes(update);
+            leadership.leader().handleAssignments(update);
         }
         follower.handlePushedUpdate(update);
     }
@@ -310,8 +324,8 @@ public final class ShardReplica implements StateMachine {
             case ReplicaMessage.HistoryProgress progress -> {
                 if (leadership != null) {
                     leadership.supervisor().handleProgress(senderId, progress);
-                } else if (audit != null) {
-                    audit.handleHistoryProgress(senderId, progress);
+                } else if (recoveryCheck != null) {
+                    recoveryCheck.handleHistoryProgress(senderId, progress);
                 }
             }
         }
@@ -326,9 +340,9 @@ public final class ShardReplica implements StateMachine {
         rankingScanner.handleRequest(senderId, request);
     }
 
-    public void handleAuditOutcomes(AuditMessage.Outcomes outcomes) {
-        if (audit != null && isReadyForAudit()) {
-            audit.handleOutcomes(outcomes.update(), outcomes.trimmedVersion());
+    public void handleFetchedAssignments(RecoveryCheckMessage.Assignments assignments) {
+        if (recoveryCheck != null && isReadyForAudit()) {
+            recoveryCheck.handleAssignments(assignments.update(), assignments.trimmedVersion());
         }
     }
 
@@ -336,9 +350,9 @@ public final class ShardReplica implements StateMachine {
         witnessClient.handleMessage(message);
     }
 
-    public AuditMessage.ShardPosition getAuditPosition() {
+    public RecoveryCheckMessage.ShardPosition getRecoveryPosition() {
         LabelStore labels = follower.getLabels();
-        return new AuditMessage.ShardPosition(
+        return new RecoveryCheckMessage.ShardPosition(
                 shardId,
                 labels.isLoaded(),
                 context.measureDiskHealth().isStalled(),
@@ -349,7 +363,7 @@ public final class ShardReplica implements StateMachine {
                 labels.getNewestBlock().computeChecksum());
     }
 
-    public void handleAvoidanceChange() {
+    public void handleExclusionChange() {
         if (leadership != null) {
             leadership.supervisor().leaveAvoidedServer();
         }
@@ -423,7 +437,7 @@ public final class ShardReplica implements StateMachine {
         if (leadership == null && replica.isLeader() && log.isRestored()) {
             if (replica.getRecovery() != Recovery.NONE) {
                 edgeComparison.startIfDue();
-                audit = new ShardAudit(
+                recoveryCheck = new ShardRecoveryCheck(
                         context,
                         shardId,
                         log,
@@ -437,7 +451,7 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
-    /** Either audit ends the need for the {@link EdgeComparison}, so both wait for it, but not for a stalled disk. */
+    /** Either recovery check ends the need for the {@link EdgeComparison}, so both wait for it, but not for a stalled disk. */
     private boolean isReadyForAudit() {
         return replica.isLeader()
                 && (!edgeComparison.isUnconfirmed()
@@ -457,7 +471,7 @@ public final class ShardReplica implements StateMachine {
     }
 
     /**
-     * The checkpoint here may be a misplaced one that no later entry has revealed yet, so another voter repeats the audit.
+     * The checkpoint here may be a misplaced one that no later entry has revealed yet, so another voter repeats the recovery check.
      * Each replica gives way in only one term, so a group that has lost writes keeps a leader.
      */
     private void handleFailedAudit() {
@@ -473,7 +487,9 @@ public final class ShardReplica implements StateMachine {
         if (leadership != null && replica.isLeader()) {
             return new SalvageScan.Snapshot(replica.getTerm(), getVersion(), /* hasEveryBan= */ false);
         }
-        return audit != null && replica.isLeader() ? audit.findSalvageSnapshot(replica.getTerm()) : null;
+        return recoveryCheck != null && replica.isLeader()
+                ? recoveryCheck.findSalvageSnapshot(replica.getTerm())
+                : null;
     }
 
     private boolean isRootSuspended() {
@@ -488,9 +504,9 @@ public final class ShardReplica implements StateMachine {
     }
 
     private void stopLeading() {
-        if (audit != null) {
-            audit.close();
-            audit = null;
+        if (recoveryCheck != null) {
+            recoveryCheck.close();
+            recoveryCheck = null;
         }
         if (leadership != null) {
             leadership.leader().close();
@@ -499,9 +515,9 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
-    private void logOutcomes() {
+    private void logAssignments() {
         if (leadership != null) {
-            leadership.leader().logOutcomes();
+            leadership.leader().logAssignments();
         }
     }
 

@@ -5,7 +5,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
-import io.stitchgraph.protocol.message.Avoidance;
+import io.stitchgraph.protocol.message.ExcludedServers;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.Messenger;
@@ -66,7 +66,7 @@ public final class RecordingServer {
     }
 
     public void avoidServers(Integer... serverIds) {
-        runTask(() -> context.view().setAvoidance(new Avoidance(1, List.of(serverIds), List.of(), false)));
+        runTask(() -> context.view().setExcludedServers(new ExcludedServers(1, List.of(serverIds), List.of(), false)));
     }
 
     /** Returns the messages of this type since the last call, and forgets all others. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.job.model.JobFailure;
+import io.stitchgraph.protocol.job.model.WorkerReport;
 import io.stitchgraph.testkit.NetworkConditions;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;

@@ -17,6 +17,9 @@ import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.SourceExport;
+import io.stitchgraph.protocol.metadata.ClusterMetadata;
+import io.stitchgraph.protocol.metadata.RecoveryEpochs;
+import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationRequest;
@@ -26,7 +29,7 @@ import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.log.Checkpoint;
-import io.stitchgraph.storage.DeltaBlock;
+import io.stitchgraph.storage.history.DeltaBlock;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Map;
@@ -44,31 +47,30 @@ class MessageCodecTest {
             9,
             ShardUpdate.UNKNOWN_CUT,
             List.of(new DeltaBlock(9, new byte[] {4})),
-            List.of(new Outcome(1, 2, 3, 9)));
+            List.of(new VersionAssignment(1, 2, 3, 9)));
     private static final List<Message> MESSAGES = List.of(
             new Message.Replication(PAYLOAD),
-            new CallRequest(1, 2, new GatewayOperation.FindRepeats(List.of(EDGE))),
+            new CallRequest(1, 2, new GatewayRequest.FindRepeats(List.of(EDGE))),
             new CallRequest(
                     1,
                     2,
-                    new GatewayOperation.UnresolvedAppend(
-                            List.of(new GatewayOperation.UnresolvedEdge(
+                    new GatewayRequest.UnresolvedAppend(
+                            List.of(new GatewayRequest.UnresolvedEdge(
                                     EDGE,
                                     3,
                                     4,
-                                    List.of(new GatewayOperation.LabelSummary(
-                                            3, 5, new Summary(6, 1, ShardSet.EMPTY))))),
+                                    List.of(new GatewayRequest.LabelSummary(3, 5, new Summary(6, 1, ShardSet.EMPTY))))),
                             true)),
-            new CallRequest(-1, 2, new Operation.Lookup(true, false, 8, PAYLOAD)),
+            new CallRequest(-1, 2, new GroupRequest.Lookup(true, false, 8, PAYLOAD)),
             new CallRequest(
                     1,
                     2,
-                    new Operation.Append(new WriteBatch(
+                    new GroupRequest.Append(new WriteBatch(
                             4, PAYLOAD, PAYLOAD, new WriteBatch.BanWrite(-5, true, List.of(new byte[] {65}))))),
             new CallRequest(
                     1,
                     2,
-                    new BanOperation(
+                    new BanGroupRequest(
                             -5,
                             -9,
                             new RequestOrigin(-11, 6),
@@ -78,17 +80,18 @@ class MessageCodecTest {
                             OptionalLong.of(2),
                             true,
                             -7,
-                            List.of(new BanOperation.Target(new byte[] {65}, new byte[] {3})),
+                            List.of(new BanGroupRequest.Target(new byte[] {65}, new byte[] {3})),
                             new SourceExport("a1", 18, true, false, HistoryId.parseText("7-5-16"), 5, List.of(4L)))),
             new CallRequest(
                     1,
                     2,
-                    new Operation.Scan(Operation.Scan.Kind.ALL_EDGES, 1, 2, new byte[] {7}, Operation.Scan.MAX_LIMIT)),
-            new CallRequest(1, 2, new Operation.Append(new WriteBatch(4, PAYLOAD, PAYLOAD, null), true)),
-            new CallRequest(1, Placement.ROOT, new Operation.ChangePlacement(new PlacementChange.AddServer(SERVER))),
+                    new GroupRequest.Scan(
+                            GroupRequest.Scan.Kind.ALL_EDGES, 1, 2, new byte[] {7}, GroupRequest.Scan.MAX_LIMIT)),
+            new CallRequest(1, 2, new GroupRequest.Append(new WriteBatch(4, PAYLOAD, PAYLOAD, null), true)),
+            new CallRequest(1, Placement.ROOT, new GroupRequest.ChangePlacement(new PlacementChange.AddServer(SERVER))),
             new CallResponse(1, CallResponse.Status.NOT_LEADER, -1, Bytes.EMPTY),
             new StreamMessage.Forward(new RootCommand.Report(
-                    1, 2, 9, 3, 4, 5, WriteBatch.NO_FACTS, PAYLOAD, List.of(new RootCommand.CallId(6, -7)))),
+                    1, 2, 9, 3, 4, 5, WriteBatch.NO_LOOKUPS, PAYLOAD, List.of(new RootCommand.CallId(6, -7)))),
             new RootCommand.ShardProgress(1, 2, 3, 4, 5, List.of(6, 7), 8),
             new RootCommand.SetPlacement(
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
@@ -98,17 +101,18 @@ class MessageCodecTest {
                     1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),
             new StreamMessage.ClusterOverview(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7)), 8),
             new RootCommand.ChangeOperation(new OperationChange.Claim(1, 2, 3, -4)),
-            new CallRequest(1, Placement.ROOT, new Operation.ManageOperations(new OperationRequest.ReadStatuses("a"))),
+            new CallRequest(
+                    1, Placement.ROOT, new GroupRequest.ManageOperations(new OperationRequest.ReadStatuses("a"))),
             new StreamMessage.FetchPlacement(4),
             new RootCommand.FenceShard(1, 2048, Recovery.FORCED),
             new WitnessMessage.Survivor(1, WitnessMessage.Need.TERM, -2, 3, new LogPosition(4, 5), List.of(6), 7, 8),
             new WitnessMessage.Grant(1, -2, 3, new LogPosition(4, 5)),
             new WitnessMessage.Refusal(1, List.of(2)),
             new WitnessMessage.Fenced(1, 2, true),
-            new LineageMessage.Stamp(1L << 45),
-            new LineageMessage.Attestation(
-                    new LineageMessage.Announcement(
-                            Lineage.INITIAL,
+            new RecoveryEpochsMessage.Stamp(1L << 45),
+            new RecoveryEpochsMessage.Attestation(
+                    new RecoveryEpochsMessage.Announcement(
+                            RecoveryEpochs.INITIAL,
                             new Placement(
                                     1, List.of(), List.of(), new Placement.Group(List.of(0), List.of(0)), List.of())),
                     true,
@@ -119,17 +123,17 @@ class MessageCodecTest {
                             new Membership(List.of(0), List.of()),
                             List.of(new LogPosition(2, 5))),
                     List.of(1, 2)),
-            new LineageMessage.Announcement(
-                    new Lineage(List.of(new Lineage.Gap(new RootCommand.SkipVersions(3, 1L << 45), 4))),
+            new RecoveryEpochsMessage.Announcement(
+                    new RecoveryEpochs(List.of(new RecoveryEpochs.Gap(new VersionGap(3, 1L << 45), 4))),
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
             new ReleaseMessage.Query(1),
             new ReleaseMessage.Grant(1, new LogPosition(4, 5)),
             new RootCommand.StartIdEpochs(7),
-            new StreamMessage.Ledger(
+            new StreamMessage.Metadata(
                     1L << 46,
-                    RootLedger.EMPTY
-                            .withGap(new RootCommand.SkipVersions(3, 1L << 45))
-                            .withIdEpoch(new RootLedger.IdEpoch(9, new int[] {1, 2}))),
+                    ClusterMetadata.EMPTY
+                            .withGap(new VersionGap(3, 1L << 45))
+                            .withIdEpoch(new ClusterMetadata.IdEpoch(9, new int[] {1, 2}))),
             new MonitorMessage.Reports(List.of(new MonitorMessage.AgedReport(
                     new MonitorMessage.Report(
                             1,
@@ -150,12 +154,12 @@ class MessageCodecTest {
             new StreamMessage.Subscribers(List.of(new StreamMessage.Subscriber(1, List.of(2)))),
             new MonitorMessage.ClusterHealth(
                     1,
-                    List.of(new MonitorMessage.Silence(2, 3)),
-                    new Shortage(4, Integer.MAX_VALUE, "full"),
+                    List.of(new MonitorMessage.MissedHeartbeat(2, 3)),
+                    new ResourceExhaustion(4, Integer.MAX_VALUE, "full"),
                     List.of(4, 5),
                     List.of(5),
                     List.of(7),
-                    new Avoidance(
+                    new ExcludedServers(
                             6, List.of(7), List.of(new SpeedVerdict(8, SpeedVerdict.State.SLOW, 9, 10, 11)), true),
                     true,
                     List.of(12)),
@@ -170,18 +174,18 @@ class MessageCodecTest {
             new ComparisonMessage.Query(1, 2),
             new ComparisonMessage.Abstention(1, true),
             new ComparisonMessage.Checksum(1, 2, ComparisonMessage.Checksum.NO_BLOCK, -5),
-            new StageOperation.AppendEdges(1, 2, Bytes.EMPTY),
-            new StageOperation.SealEdges(1, 2, LoadReceipts.EMPTY.withCount(3, 4)),
-            new StageOperation.AppendChunks(1, 2, List.of(new byte[] {3})),
-            new StageOperation.CommitLoad(1, 2, 3),
-            new StageOperation.DropEdges(1, 2),
-            new StageOperation.DropChunks(1),
-            new StageOperation.CheckChunks(1, 2),
-            new StageOperation.Reserve(1, 2, 4, new int[] {3}),
-            new StageOperation.Pause(1, 2),
-            new StageOperation.Resume(1),
-            new RootCommand.ChangeStage(new StageOperation.DropStage()),
-            new StageOperation.Switch(
+            new StageRequest.AppendEdges(1, 2, Bytes.EMPTY),
+            new StageRequest.SealEdges(1, 2, LoadReceipts.EMPTY.withCount(3, 4)),
+            new StageRequest.AppendChunks(1, 2, List.of(new byte[] {3})),
+            new StageRequest.CommitLoad(1, 2, 3),
+            new StageRequest.DropEdges(1, 2),
+            new StageRequest.DropChunks(1),
+            new StageRequest.CheckChunks(1, 2),
+            new StageRequest.Reserve(1, 2, 4, new int[] {3}),
+            new StageRequest.Pause(1, 2),
+            new StageRequest.Resume(1),
+            new RootCommand.ChangeStage(new StageRequest.DropStage()),
+            new StageRequest.Switch(
                     1,
                     2,
                     new int[] {3},

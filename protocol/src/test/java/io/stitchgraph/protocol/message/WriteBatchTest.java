@@ -10,7 +10,7 @@ class WriteBatchTest {
     @Test
     void estimatesAtLeastEncodedSizeOfLargestBanWrite() {
         var banWrite = new WriteBatch.BanWrite(-1, true, Collections.nCopies(10_000, new byte[256]));
-        var batch = new WriteBatch(WriteBatch.NO_FACTS, Bytes.wrap(new byte[3 << 20]), Bytes.EMPTY, banWrite);
+        var batch = new WriteBatch(WriteBatch.NO_LOOKUPS, Bytes.wrap(new byte[3 << 20]), Bytes.EMPTY, banWrite);
         var writer = new ByteWriter();
 
         batch.encode(writer);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
-import io.stitchgraph.protocol.message.Avoidance;
+import io.stitchgraph.protocol.message.ExcludedServers;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ final class SpeedPolicyTest {
                     .toList()));
 
     private final Map<Integer, Long> roundTripMicros = new HashMap<>();
-    private Avoidance avoidance = Avoidance.NONE;
+    private ExcludedServers excludedServers = ExcludedServers.NONE;
 
     SpeedPolicyTest() {
         placement.servers().forEach(server -> roundTripMicros.put(server.id(), 3000L));
@@ -39,7 +39,7 @@ final class SpeedPolicyTest {
         assertThat(runFor(SpeedPolicy.SUSPICION_MILLIS)).isEmpty();
         roundTripMicros.put(5, 3000L);
         assertThat(runFor(STEP_MILLIS)).isEmpty();
-        assertThat(avoidance.verdicts()).isEmpty();
+        assertThat(excludedServers.verdicts()).isEmpty();
     }
 
     @Test
@@ -48,7 +48,7 @@ final class SpeedPolicyTest {
             roundTripMicros.put(5, step % 2 == 0 ? 10_000L : 8000L);
             runFor(300);
         }
-        assertThat(avoidance.listSlowIds()).containsExactly(5);
+        assertThat(excludedServers.listSlowIds()).containsExactly(5);
     }
 
     @Test
@@ -66,11 +66,11 @@ final class SpeedPolicyTest {
     @Test
     void backsOffFromAServerThatIsSlowOnlyWhileItHasWork() {
         for (long elapsedMillis = 0; elapsedMillis < 600_000; elapsedMillis += STEP_MILLIS) {
-            roundTripMicros.put(5, avoidance.listSlowIds().isEmpty() ? 30_000L : 3000L);
+            roundTripMicros.put(5, excludedServers.listSlowIds().isEmpty() ? 30_000L : 3000L);
             runFor(STEP_MILLIS);
         }
         // Holds of 10, 20, 40, 80 and 160 s have ended, and one of 320 s has begun.
-        assertThat(avoidance.revision()).isEqualTo(11);
+        assertThat(excludedServers.revision()).isEqualTo(11);
     }
 
     @Test
@@ -114,8 +114,9 @@ final class SpeedPolicyTest {
     private List<Integer> runFor(long durationMillis) {
         for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP_MILLIS) {
             var policy = new SpeedPolicy(placement, RELAY_IDS, roundTripMicros);
-            avoidance = avoidance.update(List.of(), policy.updateVerdicts(avoidance.verdicts(), STEP_MILLIS), true);
+            excludedServers = excludedServers.update(
+                    List.of(), policy.updateVerdicts(excludedServers.verdicts(), STEP_MILLIS), true);
         }
-        return avoidance.listSlowIds();
+        return excludedServers.listSlowIds();
     }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.protocol.job.JobCluster;
-import io.stitchgraph.protocol.job.WorkerReport;
-import io.stitchgraph.storage.EdgeCursor;
+import io.stitchgraph.protocol.job.model.WorkerReport;
+import io.stitchgraph.storage.edge.EdgeCursor;
 import io.stitchgraph.testkit.NetworkConditions;
 import java.time.Duration;
 import java.util.Arrays;

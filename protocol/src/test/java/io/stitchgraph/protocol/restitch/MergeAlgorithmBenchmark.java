@@ -2,7 +2,7 @@ package io.stitchgraph.protocol.restitch;
 
 import io.stitchgraph.protocol.job.JobCluster;
 import io.stitchgraph.protocol.job.Worker;
-import io.stitchgraph.protocol.job.WorkerReport;
+import io.stitchgraph.protocol.job.model.WorkerReport;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;

@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.job.JobCluster;
-import io.stitchgraph.protocol.job.JobFailure;
+import io.stitchgraph.protocol.job.model.JobFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;

@@ -129,7 +129,7 @@ public final class CheckpointFetcher {
             download.requestChunks();
             download.retryRequests();
             download.renewLease();
-            makeRoom(download);
+            deleteOldCheckpoint(download);
         } else if (isFetching() && now - nextRequestNanos >= 0) {
             nextRequestNanos = now + MANIFEST_RETRY_NANOS;
             long minIndex = Math.max(leaderBaseIndex, log.getCheckpoint().getIndex());
@@ -138,7 +138,7 @@ public final class CheckpointFetcher {
         }
     }
 
-    private void makeRoom(CheckpointDownload running) {
+    private void deleteOldCheckpoint(CheckpointDownload running) {
         long index = running.getCheckpoint().getIndex();
         if (running.getTransferBytes() > context.getBaseCheckpointBytes() / 2
                 && index >= log.getCheckpoint().getIndex()

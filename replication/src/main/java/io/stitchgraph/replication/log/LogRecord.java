@@ -21,7 +21,7 @@ sealed interface LogRecord {
 
     /**
      * Added once to the term of an older record, which makes an upgrade count as a recovery. The root then logs a gap, so
-     * that each upgrade has its own lineage: two upgrades of the same copies use the same terms for other entries.
+     * that each upgrade has its own disk incarnation: two upgrades of the same copies use the same terms for other entries.
      */
     int UPGRADE_TERM_INCREMENT = Recovery.WITHOUT_MAJORITY.raiseTerm(0);
 
@@ -55,13 +55,13 @@ sealed interface LogRecord {
     /**
      * The state of the whole log. It is in the first batch of each segment, before a {@link State} for each group.
      *
-     * @param lineage a random number that changes whenever the volatile marker does not confirm the disk
+     * @param diskIncarnation a random number that changes whenever the volatile marker does not confirm the disk
      * @param isFounding whether a founding voter without a record is intact, as opposed to having lost its records
      */
-    record Host(long lineage, boolean isFounding) implements LogRecord {
+    record Host(long diskIncarnation, boolean isFounding) implements LogRecord {
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(HOST).writeLong(lineage).writeBoolean(isFounding);
+            writer.writeVarint(HOST).writeLong(diskIncarnation).writeBoolean(isFounding);
         }
     }
 

@@ -70,7 +70,7 @@ public final class LogStore {
         }
         host = new LogRecord.Host(
                 storedHost != null && diskDiskState == DiskState.VERIFIED
-                        ? storedHost.lineage()
+                        ? storedHost.diskIncarnation()
                         : platform.random().nextLong() | 1,
                 isNew ? isFounding : storedHost != null && storedHost.isFounding() && diskDiskState != DiskState.LOST);
         segments = new LogSegments(platform, directory, recovery.getSegments(), checkpointBytes, binding, scrubber);
@@ -81,7 +81,7 @@ public final class LogStore {
         recovery.getUnreadableSegments().stream()
                 .filter(segments::isUsed)
                 .forEach(segment -> segments.markDamaged(segment, "a block is unreadable"));
-        writeAheadLog.writeFirstBatch(host.lineage());
+        writeAheadLog.writeFirstBatch(host.diskIncarnation());
         scrubber.addTarget(new LogScrubber(segments, writeAheadLog, () -> writeAheadLog.appendRecord(host)));
     }
 
@@ -112,15 +112,15 @@ public final class LogStore {
 
     private static DiskState assessDisk(LogRecovery recovery, VolatileMarker marker) {
         LogRecord.Host storedHost = recovery.getHost();
-        long markedLineage = marker.getSlot(WriteAheadLog.LINEAGE_SLOT);
+        long markedDiskIncarnation = marker.getSlot(WriteAheadLog.DISK_INCARNATION_SLOT);
         if (storedHost == null) {
             return DiskState.LOST;
         }
-        if (markedLineage == 0) {
+        if (markedDiskIncarnation == 0) {
             // An unreadable block may hold the last batches, which only the marker could rule out.
             return recovery.getUnreadableSegments().isEmpty() ? DiskState.UNVERIFIED : DiskState.LOST;
         }
-        boolean isCurrent = markedLineage == storedHost.lineage()
+        boolean isCurrent = markedDiskIncarnation == storedHost.diskIncarnation()
                 && recovery.getLastSequence() >= marker.getSlot(WriteAheadLog.SEQUENCE_SLOT);
         return isCurrent ? DiskState.VERIFIED : DiskState.LOST;
     }

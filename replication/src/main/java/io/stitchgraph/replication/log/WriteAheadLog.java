@@ -19,7 +19,7 @@ import java.util.concurrent.Executor;
  * the event loop learns that the batch is durable. Owned by the event loop.
  */
 final class WriteAheadLog {
-    static final int LINEAGE_SLOT = 0;
+    static final int DISK_INCARNATION_SLOT = 0;
     static final int SEQUENCE_SLOT = 1;
 
     private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
@@ -60,10 +60,10 @@ final class WriteAheadLog {
     }
 
     /** Starts a new segment, so that a torn batch is never overwritten, and blocks until its header is durable. */
-    void writeFirstBatch(long lineage) {
+    void writeFirstBatch(long diskIncarnation) {
         rollSegment();
         sealBatch().run();
-        marker.setSlot(LINEAGE_SLOT, lineage);
+        marker.setSlot(DISK_INCARNATION_SLOT, diskIncarnation);
         finishBatch();
     }
 

@@ -4,7 +4,7 @@ import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
-import io.stitchgraph.storage.EdgeStore;
+import io.stitchgraph.storage.edge.EdgeStore;
 import java.util.concurrent.Executor;
 
 /** An edge store that takes checkpoints as a shard's replica does. Owned by the event loop. */

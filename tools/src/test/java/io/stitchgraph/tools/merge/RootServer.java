@@ -104,7 +104,7 @@ public final class RootServer implements Network.Listener {
                 host.handleMessage(senderId, replication.payload().openReader());
             case RootCommand command -> root.handleCommand(command);
             case StreamMessage.Subscribe request -> root.handleSubscribe(senderId, request);
-            case StreamMessage.Ledger _ -> {}
+            case StreamMessage.Metadata _ -> {}
             default -> throw new IllegalStateException("unexpected message of " + message.getClass());
         }
     }

@@ -9,14 +9,14 @@ import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
-import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.NettyEventLoop;
-import io.stitchgraph.storage.DeltaBlock;
+import io.stitchgraph.storage.history.DeltaBlock;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.ArrayDeque;
@@ -231,14 +231,14 @@ final class SyntheticRelay implements Network.Listener {
             checker.checkDeltas(shard.id, block.version(), new ByteReader(block.deltas()));
             shard.lastBlockVersion = block.version();
         }
-        for (Outcome outcome : update.outcomes()) {
-            DeltaChecker.requireEqual(shard.cutIndex++, outcome.fromIndex(), "fromIndex");
+        for (VersionAssignment assignment : update.assignments()) {
+            DeltaChecker.requireEqual(shard.cutIndex++, assignment.fromIndex(), "fromIndex");
             PendingReport report = shard.pendingReports.removeFirst();
             pendingCount--;
-            if (outcome.version() == Outcome.EXPIRED) {
+            if (assignment.version() == VersionAssignment.EXPIRED) {
                 expiredCount++;
             } else {
-                checker.expectReport(report.keyHashSum(), report.componentSum(), outcome.version());
+                checker.expectReport(report.keyHashSum(), report.componentSum(), assignment.version());
                 latencyMicros.recordValue((loop.getNanoTime() - report.scheduledNanos()) / 1000);
             }
         }

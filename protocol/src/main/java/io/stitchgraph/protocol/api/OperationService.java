@@ -1,0 +1,43 @@
+package io.stitchgraph.protocol.api;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.protocol.operation.LoadBatch;
+import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.LoadReceipts;
+import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.protocol.operation.PartEnd;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The operations that a server offers its clients, under the rules of the GraphService. Every call may be repeated. An
+ * empty result means that no operation has publicId.
+ */
+public interface OperationService {
+    /** Starts the load called name, or joins it. The result may have ended, or have part finished already. */
+    void startLoad(String name, int partCount, LoadPart part, long timeoutMillis, Callback<OperationStatus> callback);
+
+    /** Returns the partitioner for a {@link LoadBatch}. May be called on any thread. */
+    Partitioner getPartitioner();
+
+    /**
+     * Makes batch durable and keeps it invisible. An empty batch only shows that its
+     * loader is alive. Fails with INVALID_ARGUMENT if the load accepts no edges, and the other codes permit a retry.
+     */
+    void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<LoadReceipts> callback);
+
+    /** Finishes a part. The labeling follows once all are finished and none has pending bans. */
+    void finishPart(String publicId, PartEnd end, long timeoutMillis, Callback<Optional<OperationStatus>> callback);
+
+    /** Starts an audit of the version that mode selects, or returns the audit that has requestId. */
+    void startAudit(String requestId, ReadMode mode, long timeoutMillis, Callback<OperationStatus> callback);
+
+    void getOperation(String publicId, long timeoutMillis, Callback<Optional<OperationStatus>> callback);
+
+    /** The result is in order of creation. */
+    void listOperations(long timeoutMillis, Callback<List<OperationStatus>> callback);
+
+    /** Fails the operation with reason, unless it has ended. The result shows which of the two came first. */
+    void cancelOperation(
+            String publicId, String reason, long timeoutMillis, Callback<Optional<OperationStatus>> callback);
+}

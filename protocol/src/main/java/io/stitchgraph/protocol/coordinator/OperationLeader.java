@@ -1,0 +1,299 @@
+package io.stitchgraph.protocol.coordinator;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationProgress;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationRecord.Attempt;
+import io.stitchgraph.protocol.operation.OperationRecord.State;
+import io.stitchgraph.protocol.operation.OperationRequest;
+import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.protocol.operation.OperationTable;
+import io.stitchgraph.protocol.operation.UploadVolume;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The root leader's part in operations, for one term. It logs changes and answers them once they are applied, names the
+ * coordinators, and ends the attempts and uploads that are silent or too large. Progress and silence are soft state, so
+ * a new leader counts anew. Owned by the event loop.
+ */
+public final class OperationLeader {
+    public static final long MAX_UPLOAD_SILENCE_NANOS = 600_000 * MILLISECOND;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(OperationLeader.class);
+    private static final long MAX_COORDINATOR_SILENCE_NANOS = 5000 * MILLISECOND;
+    private static final long RETRY_PAUSE_NANOS = 250 * MILLISECOND;
+    private static final long MAX_RETRY_PAUSE_NANOS = 5000 * MILLISECOND;
+    private static final long MAX_CLOCK_STEP_NANOS = 2000 * MILLISECOND;
+    private static final int MAX_PENDING_CHANGES = 4096;
+
+    /** Changes no table, so its commit only shows that this leader is current. */
+    private static final OperationChange BARRIER = new OperationChange.Fail(0, "");
+
+    /** A logged change. caller is null if it is this leader's own. */
+    private record Pending(@Nullable Caller caller, OperationRequest request) {}
+
+    /** The soft state of one upload, or of one attempt with one coordinator. */
+    private static final class Activity {
+        final State state;
+        final Attempt attempt;
+        final long startNanos;
+        final Map<Long, UploadVolume> volumes = new HashMap<>();
+        long heardNanos;
+
+        @Nullable
+        OperationProgress progress;
+
+        Activity(OperationRecord record, long nowNanos) {
+            state = record.state();
+            attempt = record.attempt();
+            startNanos = nowNanos;
+            heardNanos = nowNanos;
+        }
+
+        UploadVolume sumVolumes() {
+            var sum = new UploadVolume();
+            volumes.values().forEach(sum::addVolume);
+            return sum;
+        }
+    }
+
+    private final ServerContext context;
+    private final Supplier<OperationTable> table;
+    private final Consumer<OperationChange> log;
+    private final ArrayDeque<Pending> pendingChanges = new ArrayDeque<>();
+    private final Map<Long, Activity> activities = new HashMap<>();
+    private long seenRevision;
+    private long clockNanos;
+    private long activeNanos;
+
+    /** table returns the applied table, and log appends a change after the earlier ones. */
+    public OperationLeader(ServerContext context, Supplier<OperationTable> table, Consumer<OperationChange> log) {
+        this.context = context;
+        this.table = table;
+        this.log = log;
+        clockNanos = context.getNanoTime();
+        seenRevision = table.get().revision();
+    }
+
+    public void handleCall(Caller caller, OperationRequest request) {
+        switch (request) {
+            case OperationChange change -> logChange(caller, request, change);
+            // A deposed leader would deny a new operation, or show an ended one as running.
+            case OperationRequest.ReadStatuses _ -> logChange(caller, request, BARRIER);
+            case OperationRequest.ReadTable _ -> {
+                var writer = new ByteWriter();
+                table.get().encode(writer);
+                caller.sendResult(0, Bytes.wrap(writer));
+            }
+            case OperationRequest.CheckCapacity check -> {
+                String refusal = LoadCapacity.findRefusal(
+                        context, check.newNodeCount(), (double) check.newKeyBytes(), check.newLabelCount(), 0);
+                caller.sendResult(0, refusal == null ? Bytes.EMPTY : Bytes.wrap(new ByteWriter().writeString(refusal)));
+            }
+            case OperationRequest.ReportProgress report -> {
+                Activity activity = findActivity(report.id());
+                if (activity != null && table.get().isCurrent(report.id(), report.attemptNumber())) {
+                    activity.heardNanos = readActiveNanos();
+                    activity.progress = report.progress();
+                }
+                caller.sendResult(0, Bytes.EMPTY);
+            }
+            case OperationRequest.ReportUpload report -> {
+                Activity activity = findActivity(report.id());
+                if (activity != null && activity.state == State.UPLOADING) {
+                    activity.heardNanos = report.isActive() ? readActiveNanos() : activity.heardNanos;
+                    activity.volumes.put(report.token(), report.volume());
+                }
+                caller.sendResult(0, Bytes.EMPTY);
+            }
+        }
+    }
+
+    /**
+     * Called after each entry of this term, with the number of changes in it.
+     *
+     * @return true if the table is new
+     */
+    public boolean handleApplied(int changeCount) {
+        for (int index = 0; index < changeCount; index++) {
+            Pending pending = pendingChanges.removeFirst();
+            if (pending.caller() != null) {
+                answerCall(pending.caller(), pending.request());
+            }
+        }
+        boolean isNew = table.get().revision() != seenRevision;
+        seenRevision = table.get().revision();
+        return isNew;
+    }
+
+    /** Called about twice a second, and after each change of the table. */
+    public void superviseOperations() {
+        List<OperationRecord> unfinished = table.get().records().stream()
+                .filter(record -> !record.isEnded())
+                .toList();
+        activities
+                .keySet()
+                .retainAll(unfinished.stream().map(OperationRecord::id).toList());
+        // One change of its own at a time, so that no two operations get a coordinator.
+        if (pendingChanges.stream().anyMatch(pending -> pending.caller() == null)) {
+            return;
+        }
+        boolean isJobAssigned =
+                unfinished.stream().anyMatch(record -> record.attempt().coordinatorId() != Attempt.NO_COORDINATOR);
+        for (OperationRecord record : unfinished) {
+            OperationChange change = record.state() == State.UPLOADING
+                    ? superviseUpload(record)
+                    : superviseAttempt(record, isJobAssigned);
+            if (change != null) {
+                LOGGER.info("{} {}: {}", record.getKind(), record.formatPublicId(), change);
+                logChange(null, change, change);
+                return;
+            }
+        }
+    }
+
+    private @Nullable OperationChange superviseUpload(OperationRecord load) {
+        Activity activity = getActivity(load);
+        if (readActiveNanos() - activity.heardNanos > MAX_UPLOAD_SILENCE_NANOS) {
+            return new OperationChange.Fail(
+                    load.id(),
+                    "the loaders were silent for 10 minutes, with %d of %d parts finished%s"
+                            .formatted(
+                                    load.parts().stream()
+                                            .filter(LoadPart::isFinished)
+                                            .count(),
+                                    load.definition().partCount(),
+                                    load.areAllPartsFinished() ? " and bans pending" : ""));
+        }
+        String refusal = LoadCapacity.findRefusal(context, load, activity.sumVolumes());
+        return refusal == null ? null : new OperationChange.Fail(load.id(), refusal);
+    }
+
+    private @Nullable OperationChange superviseAttempt(OperationRecord record, boolean isJobAssigned) {
+        Attempt attempt = record.attempt();
+        long silentNanos = readActiveNanos() - getActivity(record).heardNanos;
+        if (attempt.coordinatorId() != Attempt.NO_COORDINATOR) {
+            return silentNanos <= context.getTimeouts().extendTimeout(MAX_COORDINATOR_SILENCE_NANOS)
+                    ? null
+                    : new OperationChange.Retry(
+                            record.id(),
+                            attempt.number(),
+                            "its coordinator, server " + attempt.coordinatorId() + ", was silent");
+        }
+        long pauseNanos = Math.min((attempt.number() - 1) * RETRY_PAUSE_NANOS, MAX_RETRY_PAUSE_NANOS);
+        return isJobAssigned || silentNanos < pauseNanos
+                ? null
+                : new OperationChange.Assign(record.id(), attempt.number(), chooseCoordinator());
+    }
+
+    /** Prefers a server that hosts shards, and is neither avoided nor the root's leader. */
+    private int chooseCoordinator() {
+        List<Integer> candidateIds = context.view().getPlacement().shards().stream()
+                .flatMap(shard -> shard.target().stream())
+                .distinct()
+                .filter(id -> id != context.serverId()
+                        && !context.view().getAvoidedIds().contains(id))
+                .toList();
+        return candidateIds.isEmpty()
+                ? context.serverId()
+                : candidateIds.get(context.platform().random().nextInt(candidateIds.size()));
+    }
+
+    private void logChange(@Nullable Caller caller, OperationRequest request, OperationChange change) {
+        if (caller != null && pendingChanges.stream().anyMatch(pending -> caller.equals(pending.caller()))) {
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        } else if (caller != null && pendingChanges.size() >= MAX_PENDING_CHANGES) {
+            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
+        } else {
+            pendingChanges.addLast(new Pending(caller, request));
+            log.accept(change);
+        }
+    }
+
+    /** The answer is a list with the status of each operation that request concerns. */
+    private void answerCall(Caller caller, OperationRequest request) {
+        OperationTable current = table.get();
+        OperationRecord record = switch (request) {
+            case OperationChange.Start start -> current.findByName(start.definition());
+            case OperationChange.FinishPart finish -> current.findRecord(finish.id());
+            case OperationChange.Fail fail -> current.findRecord(fail.id());
+            case OperationRequest.ReadStatuses read -> current.findByPublicId(read.publicId());
+            default -> null;
+        };
+        if (record != null && record.state() == State.UPLOADING && request instanceof OperationChange) {
+            getActivity(record).heardNanos = readActiveNanos();
+            String refusal = LoadCapacity.findRefusal(
+                    context, record, getActivity(record).sumVolumes());
+            if (refusal != null) {
+                // Answered after the failure, so that the loader sends nothing.
+                var fail = new OperationChange.Fail(record.id(), refusal);
+                pendingChanges.addLast(new Pending(caller, fail));
+                log.accept(fail);
+                return;
+            }
+        }
+        boolean isListing = request instanceof OperationRequest.ReadStatuses(String publicId) && publicId.isEmpty();
+        List<OperationRecord> records = isListing ? current.records() : record == null ? List.of() : List.of(record);
+        List<OperationStatus> statuses = records.stream()
+                .map(each -> new OperationStatus(each, getProgress(each)))
+                .toList();
+        caller.sendResult(0, Bytes.wrap(new ByteWriter().writeList(statuses, OperationStatus::encode)));
+    }
+
+    private OperationProgress getProgress(OperationRecord record) {
+        if (record.isEnded()) {
+            return new OperationProgress("ended", 1, 0);
+        }
+        Activity activity = getActivity(record);
+        if (record.state() == State.UPLOADING && record.areAllPartsFinished()) {
+            return new OperationProgress("waiting for bans", 0, 0);
+        }
+        if (record.state() == State.UPLOADING) {
+            long totalBytes = LoadCapacity.estimateByteCount(record);
+            return new OperationProgress(
+                    "uploading",
+                    totalBytes == 0
+                            ? 0
+                            : Math.min(0.99, (double) activity.sumVolumes().getByteCount() / totalBytes),
+                    (readActiveNanos() - activity.startNanos) / MILLISECOND);
+        }
+        return activity.progress != null ? activity.progress : new OperationProgress("waiting", 0, 0);
+    }
+
+    /** Returns the time for which this leader has run. It could hear nobody while its process was suspended. */
+    private long readActiveNanos() {
+        long nowNanos = context.getNanoTime();
+        activeNanos += Math.min(nowNanos - clockNanos, MAX_CLOCK_STEP_NANOS);
+        clockNanos = nowNanos;
+        return activeNanos;
+    }
+
+    private @Nullable Activity findActivity(long id) {
+        OperationRecord record = table.get().findRecord(id);
+        return record == null || record.isEnded() ? null : getActivity(record);
+    }
+
+    private Activity getActivity(OperationRecord record) {
+        return activities.compute(
+                record.id(),
+                (_, known) -> known != null && known.state == record.state() && known.attempt.equals(record.attempt())
+                        ? known
+                        : new Activity(record, readActiveNanos()));
+    }
+}

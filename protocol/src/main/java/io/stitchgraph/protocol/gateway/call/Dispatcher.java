@@ -1,0 +1,323 @@
+package io.stitchgraph.protocol.gateway.call;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+import static io.stitchgraph.replication.Timeouts.STILL_UNAVAILABLE_NANOS;
+import static io.stitchgraph.replication.Timeouts.UNAVAILABLE_NANOS;
+
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.BanGroupRequest;
+import io.stitchgraph.protocol.message.CallRequest;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.GatewayRequest.UnresolvedAppend;
+import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Replica;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Finds a replica that answers each call. A read goes to the nearest replica and is hedged to the next when that is
+ * slow or refuses. A write goes to the believed leader and follows redirects. A group that makes no progress for 2 s
+ * fails its calls as unavailable. Owned by the event loop.
+ */
+public final class Dispatcher {
+
+    private static final class Pending {
+        final CallRequest request;
+        final Call call;
+        final boolean isForLeader;
+        final long startNanos;
+        long progressNanos;
+        long retryNanos;
+        int attemptCount;
+        int pauseCount;
+        int targetId;
+        /** The target of the last attempt that carried the operation instead of a probe. */
+        int payloadTargetId = Replica.NO_LEADER;
+        /** The attemptCount before that attempt. */
+        int payloadAttemptCount;
+        /** True once an attempt has gone to another server than the first. */
+        boolean wasDisrupted;
+        /** The attempts since the last timer, which follow refusals without a pause. */
+        int immediateAttemptCount;
+
+        Pending(CallRequest request, Call call, long nowNanos) {
+            this.request = request;
+            this.call = call;
+            isForLeader = isAppend(request.groupRequest())
+                    || request.groupRequest() instanceof BanGroupRequest
+                    || request.groupRequest() instanceof StageRequest
+                    || request.groupRequest() instanceof GroupRequest.ChangeRestore
+                    || request.groupRequest() instanceof GroupRequest.ManageOperations
+                    || request.groupRequest() instanceof GroupRequest.ChangePlacement;
+            startNanos = nowNanos;
+            progressNanos = nowNanos;
+        }
+    }
+
+    private final ServerContext context;
+    private final RootLink rootLink;
+    private final Long2ObjectLinkedOpenHashMap<Pending> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<Long> unavailableNanos = new Int2ObjectOpenHashMap<>();
+    private final HedgePolicy hedges = new HedgePolicy();
+    private final ReplicaSelector selector;
+    private final CoalescingTask retryTask;
+    private long nextCallId;
+
+    public Dispatcher(ServerContext context, RootLink rootLink) {
+        this.rootLink = rootLink;
+        this.context = context;
+        selector = new ReplicaSelector(context);
+        retryTask = new CoalescingTask(context, this::retryDueCalls);
+        nextCallId = context.platform().random().nextLong();
+        context.view()
+                .addLeaderListener(groupId -> retryNow(pending -> pending.isForLeader
+                        && pending.request.groupId() == groupId
+                        && pending.targetId != context.view().getLeader(groupId)));
+    }
+
+    public void startCall(int groupId, GroupRequest groupRequest, Call call) {
+        long nowNanos = context.getNanoTime();
+        var pending = new Pending(new CallRequest(nextCallId++, groupId, groupRequest), call, nowNanos);
+        pendingCalls.put(pending.request.callId(), pending);
+        sendAttempt(
+                pending,
+                pending.isForLeader ? context.view().getLeader(groupId) : selector.chooseFirstReplica(groupId));
+    }
+
+    public void handleDisconnect(int serverId) {
+        retryNow(pending -> pending.targetId == serverId && pending.attemptCount == 1);
+    }
+
+    /** The root's answers may have been lost with a relay. */
+    public void handleRootRouteChange() {
+        if (!rootLink.canReceiveRootAnswers()) {
+            retryNow(pending -> pending.isForLeader && pending.attemptCount == 1);
+        }
+    }
+
+    public void handleResponse(int senderId, CallResponse response) {
+        Pending pending = pendingCalls.get(response.callId());
+        if (pending == null) {
+            return;
+        }
+        int groupId = pending.request.groupId();
+        switch (response.status()) {
+            case OK, RESOLVE_AGAIN -> {
+                pendingCalls.remove(response.callId());
+                updateRoutingState(pending, senderId);
+                pending.call.handleResponse(response);
+            }
+            case IN_PROGRESS -> {
+                pending.progressNanos = context.getNanoTime();
+                if (pending.isForLeader) {
+                    context.view().setLeader(groupId, senderId);
+                }
+            }
+            case UNKNOWN_CALL -> {
+                // The answers to earlier probes predate the last copy of the edges.
+                if (response.value() > pending.payloadAttemptCount && !pending.call.isAbandoned()) {
+                    sendAttempt(pending, senderId, /* isProbe= */ false);
+                    context.view().setLeader(groupId, senderId);
+                }
+            }
+            case NOT_LEADER -> {
+                int leaderId = (int) response.value();
+                context.view().setLeader(groupId, leaderId);
+                handleRefusal(pending, senderId, leaderId);
+            }
+            case NOT_SERVING ->
+                handleRefusal(pending, senderId, pending.isForLeader ? Replica.NO_LEADER : findNextHost(pending));
+            case OVERLOADED ->
+                failCall(pending, ErrorCode.RESOURCE_EXHAUSTED, describeGroup(groupId) + " is overloaded");
+            case ROOT_UNAVAILABLE -> failCall(pending, ErrorCode.UNAVAILABLE, describeUnavailable(Placement.ROOT));
+            case OUTCOME_UNKNOWN ->
+                failCall(
+                        pending,
+                        ErrorCode.UNAVAILABLE,
+                        describeGroup(groupId) + " cannot tell whether the write took effect");
+            case INVALID ->
+                failCall(
+                        pending,
+                        ErrorCode.INVALID_ARGUMENT,
+                        response.payload().openReader().readString());
+        }
+    }
+
+    public String describeUnavailable(int groupId) {
+        String reason = context.view().findSuspensionReason(groupId, context.getNanoTime());
+        return reason != null ? reason : describeGroup(groupId) + " has no reachable majority";
+    }
+
+    private static boolean isAppend(GroupRequest groupRequest) {
+        return groupRequest instanceof GroupRequest.Append || groupRequest instanceof UnresolvedAppend;
+    }
+
+    private static GroupRequest requestLeaderAnswer(GroupRequest groupRequest) {
+        return switch (groupRequest) {
+            case GroupRequest.Append append -> new GroupRequest.Append(append.batch(), true);
+            case UnresolvedAppend append -> new UnresolvedAppend(append.edges(), true);
+            default -> groupRequest;
+        };
+    }
+
+    private static String describeGroup(int groupId) {
+        return groupId == Placement.ROOT ? "the root group" : "shard " + groupId;
+    }
+
+    private void updateRoutingState(Pending pending, int senderId) {
+        int groupId = pending.request.groupId();
+        long nowNanos = context.getNanoTime();
+        unavailableNanos.remove(groupId);
+        if (pending.isForLeader) {
+            if (isAppend(pending.request.groupRequest()) && !pending.wasDisrupted) {
+                hedges.addAppendSample(nowNanos - pending.startNanos);
+            }
+            return; // The root's leader may have answered for the shard's.
+        }
+        selector.recordAnswer(groupId, senderId, pending.attemptCount);
+        if (HedgePolicy.isPointRead(pending.request.groupRequest()) && senderId != context.serverId()) {
+            hedges.addLookupSample(nowNanos - pending.progressNanos);
+        }
+    }
+
+    private void handleRefusal(Pending pending, int senderId, int nextId) {
+        if (senderId != pending.targetId) {
+            return;
+        }
+        if (nextId != Replica.NO_LEADER
+                && nextId != senderId
+                && !pending.call.isAbandoned()
+                && ++pending.immediateAttemptCount
+                        < context.view().getHosts(pending.request.groupId()).size()) {
+            sendAttempt(pending, nextId);
+        } else {
+            scheduleRetry(
+                    pending,
+                    HedgePolicy.computeRefusalPauseNanos(pending.isForLeader, pending.pauseCount++)
+                            + 2 * context.getTimeouts().batchNanos());
+        }
+    }
+
+    private int findNextHost(Pending pending) {
+        return selector.chooseNextReplica(pending.request.groupId(), pending.targetId, pending.attemptCount);
+    }
+
+    /**
+     * A retry of an append is a probe, unless it goes to a new leader. Copies of the edges on a timer would make a slow
+     * leader slower, until no write completes (journal/bug-append-retries-stall-cluster.md).
+     */
+    private void sendAttempt(Pending pending, int targetId) {
+        boolean isNewLeader = targetId != pending.payloadTargetId
+                && targetId == context.view().getLeader(pending.request.groupId());
+        sendAttempt(
+                pending,
+                targetId,
+                isAppend(pending.request.groupRequest()) && pending.attemptCount > 0 && !isNewLeader);
+    }
+
+    private void sendAttempt(Pending pending, int targetId, boolean isProbe) {
+        pending.wasDisrupted |= pending.attemptCount > 0 && targetId != pending.targetId;
+        pending.targetId = targetId;
+        CallRequest request = pending.request;
+        if (isProbe) {
+            request = new CallRequest(
+                    request.callId(), request.groupId(), GroupRequest.Append.createProbe(pending.attemptCount));
+        } else {
+            pending.payloadTargetId = targetId;
+            pending.payloadAttemptCount = pending.attemptCount;
+            if (pending.isForLeader && (pending.attemptCount > 0 || !rootLink.canReceiveRootAnswers())) {
+                request = new CallRequest(
+                        request.callId(), request.groupId(), requestLeaderAnswer(request.groupRequest()));
+            }
+        }
+        context.send(targetId, request);
+        // The slack must not delay a refusal, which needs an attempt at each replica and then one more timeout.
+        long spareNanos = pending.progressNanos + UNAVAILABLE_NANOS - context.getNanoTime();
+        long retryNanos =
+                hedges.computeRetryNanos(pending.request.groupRequest(), pending.isForLeader, pending.attemptCount);
+        scheduleRetry(
+                pending,
+                retryNanos
+                        + Math.clamp(
+                                spareNanos - retryNanos,
+                                0,
+                                context.getTimeouts().getExtraTimeoutNanos()));
+        pending.attemptCount++;
+    }
+
+    private void scheduleRetry(Pending pending, long delayNanos) {
+        pending.retryNanos = context.getNanoTime() + delayNanos;
+        retryTask.runWithin(delayNanos);
+    }
+
+    private void retryNow(Predicate<Pending> filter) {
+        for (Pending pending : pendingCalls.values()) {
+            if (filter.test(pending)) {
+                scheduleRetry(pending, 0);
+            }
+        }
+    }
+
+    private void retryDueCalls() {
+        long nowNanos = context.getNanoTime();
+        long delayNanos = Long.MAX_VALUE;
+        List<Pending> dueCalls = new ArrayList<>();
+        for (Pending pending : pendingCalls.values()) {
+            if (pending.retryNanos - nowNanos <= 0) {
+                dueCalls.add(pending);
+            } else {
+                delayNanos = Math.min(delayNanos, pending.retryNanos - nowNanos);
+            }
+        }
+        dueCalls.forEach(pending -> retryCall(pending, nowNanos));
+        if (delayNanos != Long.MAX_VALUE) {
+            retryTask.runWithin(
+                    Math.max(delayNanos, MILLISECOND + context.getTimeouts().batchNanos()));
+        }
+    }
+
+    private void retryCall(Pending pending, long nowNanos) {
+        int groupId = pending.request.groupId();
+        List<Integer> hosts = context.view().getHosts(groupId);
+        Long lastUnavailableNanos = unavailableNanos.get(groupId);
+        boolean wasUnavailable = lastUnavailableNanos != null && nowNanos - lastUnavailableNanos < UNAVAILABLE_NANOS;
+        long limitNanos = wasUnavailable ? STILL_UNAVAILABLE_NANOS : UNAVAILABLE_NANOS;
+        pending.immediateAttemptCount = 0;
+        if (pending.call.isAbandoned()) {
+            pendingCalls.remove(pending.request.callId());
+        } else if (nowNanos - pending.progressNanos > limitNanos && pending.attemptCount > hosts.size()) {
+            unavailableNanos.put(groupId, Long.valueOf(nowNanos));
+            failCall(pending, ErrorCode.UNAVAILABLE, describeUnavailable(groupId));
+        } else if (pending.isForLeader) {
+            // A leader that has gone silent cannot redirect, so every other attempt asks another replica.
+            int leaderId = context.view().getLeader(groupId);
+            boolean isLeaderSilent = pending.attemptCount > 1
+                    && pending.targetId == leaderId
+                    && nowNanos - pending.progressNanos
+                            > 3
+                                    * context.getTimeouts()
+                                            .extendTimeout(HedgePolicy.computeSlowNanos(pending.request.groupRequest()))
+                                    / 2;
+            sendAttempt(
+                    pending,
+                    isLeaderSilent ? hosts.get(context.platform().random().nextInt(hosts.size())) : leaderId);
+        } else {
+            context.addCount(Counter.HEDGED_LOOKUPS, 1);
+            sendAttempt(pending, findNextHost(pending));
+        }
+    }
+
+    private void failCall(Pending pending, ErrorCode code, String message) {
+        pendingCalls.remove(pending.request.callId());
+        pending.call.handleFailure(code, message);
+    }
+}

@@ -1,0 +1,84 @@
+package io.stitchgraph.protocol.gateway.call;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** A client's request from admission until its callback has run. Owned by the event loop. */
+public abstract class Request<T> {
+    private final Callback<T> callback;
+    private @Nullable Runnable onDone;
+    private boolean isDone;
+    private long startNanos;
+    private long timeoutNanos;
+
+    public Request(Callback<T> callback) {
+        this.callback = callback;
+    }
+
+    public abstract void start();
+
+    /** Runs once when this request ends, before its callback. */
+    public void handleDone() {}
+
+    final void setTimeout(long newStartNanos, long newTimeoutNanos) {
+        startNanos = newStartNanos;
+        timeoutNanos = newTimeoutNanos;
+    }
+
+    final void inheritTimeout(Request<?> parent) {
+        setTimeout(parent.startNanos, parent.timeoutNanos);
+    }
+
+    public final long computeRemainingNanos(long nowNanos) {
+        return startNanos + timeoutNanos - nowNanos;
+    }
+
+    /** Returns the time by which the share progress of the work must start. All of it is due at half of the timeout. */
+    final long computeDueNanos(double progress) {
+        return startNanos + (long) (progress * timeoutNanos / 2);
+    }
+
+    /** The inverse of {@link #computeDueNanos}. */
+    public final double computeDueProgress(long nowNanos) {
+        return 2.0 * (nowNanos - startNanos) / timeoutNanos;
+    }
+
+    public final void failForTimeout() {
+        fail(ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutNanos / MILLISECOND + " passed");
+    }
+
+    final void setOnDone(Runnable onDone) {
+        this.onDone = onDone;
+    }
+
+    public final boolean isDone() {
+        return isDone;
+    }
+
+    public final void complete(T result) {
+        if (markDone()) {
+            callback.handleSuccess(result);
+        }
+    }
+
+    public final void fail(ErrorCode code, String message) {
+        if (markDone()) {
+            callback.handleFailure(code, message);
+        }
+    }
+
+    private boolean markDone() {
+        if (isDone) {
+            return false;
+        }
+        isDone = true;
+        handleDone();
+        if (onDone != null) {
+            onDone.run();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,97 @@
+package io.stitchgraph.protocol.gateway.listing;
+
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.message.GroupRequest;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a listing continues, on any server. The items of a shard have one order on every replica.
+ *
+ * @param listedCount the items on earlier pages
+ * @param openShards the shards that are listed in part, in the order in which they continue
+ * @param minUnopenedShardId no item of this shard or a later one has been listed; all others are open or exhausted
+ */
+public record ListingCursor(
+        GroupRequest.Scan.Kind kind,
+        long label,
+        long version,
+        long listedCount,
+        List<OpenShard> openShards,
+        int minUnopenedShardId) {
+    public static final String INVALID_MESSAGE = "cursor is not a nextCursor of this call on this cluster";
+    static final byte[] START = new byte[0];
+
+    private static final int FORMAT_VERSION = 2;
+    /** Release 0.1.0 listed one shard at a time. Its cursors stay valid, as every version stays readable. */
+    private static final int SINGLE_SHARD_FORMAT_VERSION = 1;
+
+    /** @param skipCount the items after position that were on earlier pages */
+    record OpenShard(int shardId, byte[] position, int skipCount) {
+        static OpenShard createAtStart(int shardId) {
+            return new OpenShard(shardId, START, 0);
+        }
+
+        private static OpenShard decode(ByteReader reader, int shardCount) {
+            return new OpenShard(
+                    reader.readVarintBelow(shardCount),
+                    reader.readBytes(),
+                    reader.readVarintBelow(GroupRequest.Scan.MAX_LIMIT));
+        }
+
+        private void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeBytes(position).writeVarint(skipCount);
+        }
+    }
+
+    /**
+     * The keyed hash rejects a cursor that is damaged or was made with another hash seed. One that passes may still come
+     * from an earlier cluster with the same configuration, so a contradiction with the graph is the client's error.
+     */
+    String format(Partitioner partitioner) {
+        var writer = new ByteWriter()
+                .writeByte(FORMAT_VERSION)
+                .writeVarint(kind.ordinal())
+                .writeVarint(label)
+                .writeVarint(version);
+        writer.writeVarint(listedCount).writeList(openShards, OpenShard::encode).writeVarint(minUnopenedShardId);
+        writer.writeLong(partitioner.hashKey(writer.getArray(), 0, writer.getLength()));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+    }
+
+    /** Returns null if text is not a cursor of this cluster. */
+    static @Nullable ListingCursor parse(String text, Partitioner partitioner) {
+        try {
+            byte[] bytes = Base64.getUrlDecoder().decode(text);
+            var reader = new ByteReader(bytes);
+            int formatVersion = reader.readByte();
+            var kind = GroupRequest.Scan.Kind.values()[reader.readVarintBelow(GroupRequest.Scan.Kind.values().length)];
+            long label = reader.readVarint();
+            long version = reader.readVarint();
+            long listedCount = reader.readVarint();
+            int shardCount = partitioner.getShardCount();
+            List<OpenShard> openShards;
+            int minUnopenedShardId;
+            if (formatVersion == SINGLE_SHARD_FORMAT_VERSION) {
+                openShards = List.of(OpenShard.decode(reader, shardCount));
+                minUnopenedShardId = openShards.getFirst().shardId() + 1;
+            } else if (formatVersion == FORMAT_VERSION) {
+                openShards = reader.readList(shardReader -> OpenShard.decode(shardReader, shardCount));
+                minUnopenedShardId = reader.readVarintBelow(shardCount + 1);
+            } else {
+                return null;
+            }
+            boolean isIntact = partitioner.hashKey(bytes, 0, reader.getPosition()) == reader.readLong();
+            return isIntact && label > 0 && Labels.getHomeShard(label) < shardCount && !reader.hasRemaining()
+                    ? new ListingCursor(kind, label, version, listedCount, openShards, minUnopenedShardId)
+                    : null;
+        } catch (IllegalArgumentException | CorruptDataException _) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.stitchgraph.protocol.gateway.listing;
+
+import static io.stitchgraph.protocol.gateway.listing.ListingCursor.START;
+
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BareNode;
+import io.stitchgraph.core.LabeledNode;
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.ExportChunk.Section;
+import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.lookup.Lookups;
+import io.stitchgraph.protocol.gateway.read.NodeReader;
+import io.stitchgraph.protocol.gateway.read.Read;
+import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.SalvagedWrites;
+import io.stitchgraph.protocol.metadata.ClusterMetadata;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the reads that page through a component or export the graph. */
+public final class Listings {
+    private final Services services;
+
+    public Listings(Services services) {
+        this.services = services;
+    }
+
+    /** Returns null if start has a cursor that is not one of kind, where MEMBERS includes BANNED_MEMBERS. */
+    public <T> @Nullable Read<Page<T>> createPageRead(
+            GroupRequest.Scan.Kind kind,
+            ListingStart start,
+            int limit,
+            Function<ByteReader, T> decoder,
+            Callback<Page<T>> callback) {
+        boolean isMembers = kind == GroupRequest.Scan.Kind.MEMBERS;
+        return switch (start) {
+            case ListingStart.Node node -> {
+                GroupRequest.Scan.Kind scanKind =
+                        isMembers && node.bannedOnly() ? GroupRequest.Scan.Kind.BANNED_MEMBERS : kind;
+                Read.Body<Page<T>> body = (read, version) -> new NodeReader(
+                                services, read, List.of(node.key()), NodeReader.Purpose.LISTING)
+                        .readAt(version, nodes -> {
+                            Summary summary = nodes.getSummary(0);
+                            if (summary == null) {
+                                read.finish(stamp -> new Page<>(null, 0, List.of(), null, stamp));
+                            } else {
+                                var cursor = new ListingCursor(scanKind, nodes.getLabel(0), version, 0, List.of(), 0);
+                                new PageReader<>(services, read, cursor, limit, decoder).readFirstPage(summary);
+                            }
+                        });
+                yield new Read<>(services, node.mode(), body, callback);
+            }
+            case ListingStart.Cursor text -> {
+                ListingCursor cursor =
+                        ListingCursor.parse(text.cursor(), services.context().partitioner());
+                if (cursor == null
+                        || (cursor.kind() != kind
+                                && !(isMembers && cursor.kind() == GroupRequest.Scan.Kind.BANNED_MEMBERS))) {
+                    yield null;
+                }
+                Read.Body<Page<T>> body = (read, _) -> readLaterPage(read, cursor, limit, decoder);
+                yield new Read<>(services, new ReadMode.Pinned(cursor.version()), body, callback);
+            }
+        };
+    }
+
+    /** An export takes each shard in turn: its ban changes, edges and bare nodes, or its nodes. */
+    public Read<ExportChunk> createExportRead(
+            ReadMode mode, LongFunction<ExportChunk.Position> positionAt, Callback<ExportChunk> callback) {
+        return new Read<>(
+                services, mode, (read, version) -> readExportChunk(read, positionAt.apply(version)), callback);
+    }
+
+    private <T> void readLaterPage(
+            Read<Page<T>> read, ListingCursor cursor, int limit, Function<ByteReader, T> decoder) {
+        var reader = new PageReader<>(services, read, cursor, limit, decoder);
+        var listener = new Lookups.Listener() {
+            @Override
+            public Request<?> getRequest() {
+                return read;
+            }
+
+            @Override
+            public void handleNode(int index, long label, boolean banned, long version) {
+                throw new IllegalStateException("a later page looks up no node");
+            }
+
+            @Override
+            public void handleSummary(int index, @Nullable Summary summary, long version) {
+                reader.handleSummary(summary);
+            }
+        };
+        reader.readLaterPage();
+        services.lookups().findSummary(cursor.label(), new Lookups.At(cursor.version(), false), listener, 0);
+    }
+
+    private void readExportChunk(Read<ExportChunk> read, ExportChunk.Position position) {
+        GroupRequest.Scan.Kind kind = switch (position.section()) {
+            case BAN_CHANGES -> GroupRequest.Scan.Kind.BAN_CHANGES;
+            case EDGES -> GroupRequest.Scan.Kind.ALL_EDGES;
+            case BARE_NODES -> GroupRequest.Scan.Kind.BARE_NODES;
+            case NODES -> GroupRequest.Scan.Kind.ALL_NODES;
+            case SALVAGE -> GroupRequest.Scan.Kind.SALVAGE;
+        };
+        long version = kind == GroupRequest.Scan.Kind.SALVAGE ? 0 : position.version();
+        var scan = new GroupRequest.Scan(
+                kind, Labels.NONE, version, position.shardPosition(), GroupRequest.Scan.MAX_LIMIT);
+        var slice = new ScanSlice(
+                services,
+                read,
+                position.shardId(),
+                scan,
+                scan.limit(),
+                response -> read.finish(_ -> decodeChunk(position, response.payload())));
+        services.bulkReads().submitSlice(read, 1, slice);
+    }
+
+    private ExportChunk decodeChunk(ExportChunk.Position position, Bytes payload) {
+        long version = position.version();
+        return switch (position.section()) {
+            case BAN_CHANGES -> {
+                Slice<BanChange> bans = GroupRequest.Scan.decodeSlice(payload, BanChange::decode);
+                yield new ExportChunk(
+                        version, List.of(), bans.items(), List.of(), List.of(), advance(position, bans.nextPosition()));
+            }
+            case EDGES -> {
+                Slice<VersionedEdge> edges = GroupRequest.Scan.decodeSlice(payload, VersionedEdge::decode);
+                yield new ExportChunk(
+                        version,
+                        edges.items(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        advance(position, edges.nextPosition()));
+            }
+            case BARE_NODES -> {
+                Slice<BareNode> nodes = GroupRequest.Scan.decodeSlice(payload, BareNode::decode);
+                yield new ExportChunk(
+                        version,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        nodes.items(),
+                        advance(position, nodes.nextPosition()),
+                        services.context().view().getMetadata().content().findHistoryId(version));
+            }
+            case SALVAGE -> {
+                Slice<SalvagedWrites> slice = GroupRequest.Scan.decodeSlice(payload, SalvagedWrites::decode);
+                SalvagedWrites writes = slice.items().getFirst();
+                yield new ExportChunk(
+                        version,
+                        writes.edges(),
+                        writes.banChanges(),
+                        List.of(),
+                        writes.bareNodes(),
+                        advance(position, slice.nextPosition()));
+            }
+            case NODES -> {
+                // The items are decoded on the thread that reads them, so they get the immutable metadata.
+                ClusterMetadata metadata =
+                        services.context().view().getMetadata().content();
+                Slice<ExportChunk.Node> nodes = GroupRequest.Scan.decodeSlice(payload, reader -> {
+                    LabeledNode node = LabeledNode.decode(reader);
+                    return new ExportChunk.Node(node.key(), metadata.formatComponentId(node.label()), node.banned());
+                });
+                yield new ExportChunk(
+                        version,
+                        List.of(),
+                        List.of(),
+                        nodes.items(),
+                        List.of(),
+                        advance(position, nodes.nextPosition()));
+            }
+        };
+    }
+
+    private static ExportChunk.@Nullable Position advance(
+            ExportChunk.Position position, byte @Nullable [] shardPosition) {
+        long version = position.version();
+        int shardId = position.shardId();
+        int lastShardId = position.lastShardId();
+        Section section = position.section();
+        if (shardPosition != null) {
+            return new ExportChunk.Position(version, shardId, lastShardId, section, shardPosition);
+        }
+        if (section == Section.BAN_CHANGES || section == Section.EDGES) {
+            Section nextSection = section == Section.EDGES ? Section.BARE_NODES : Section.EDGES;
+            return new ExportChunk.Position(version, shardId, lastShardId, nextSection, START);
+        }
+        Section firstSection = section == Section.BARE_NODES ? Section.BAN_CHANGES : section;
+        return shardId == lastShardId
+                ? null
+                : new ExportChunk.Position(version, shardId + 1, lastShardId, firstSection, START);
+    }
+}

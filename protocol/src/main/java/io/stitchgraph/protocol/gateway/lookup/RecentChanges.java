@@ -1,0 +1,92 @@
+package io.stitchgraph.protocol.gateway.lookup;
+
+import io.stitchgraph.core.LookupResult;
+import io.stitchgraph.core.delta.ChangeDigest;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.StreamMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The digests of the latest versions, which advance what a lookup read to a later version without another lookup. A gap
+ * in the stream, or a version without a digest, clears them. Owned by the event loop.
+ */
+public final class RecentChanges {
+    // The older half is dropped at either limit.
+    private static final int MAX_VERSION_COUNT = 256;
+    private static final int MAX_BYTES = 512 << 10;
+
+    private static final class Change {
+        final long version;
+        final Bytes bytes;
+        /** Decoded at its first use, which an idle gateway never reaches. */
+        @Nullable
+        ChangeDigest digest;
+
+        Change(long version, Bytes bytes) {
+            this.version = version;
+            this.bytes = bytes;
+        }
+    }
+
+    private final List<Change> changes = new ArrayList<>();
+    private final CoveredVersions versions = new CoveredVersions(() -> dropOldest(changes.size()));
+    private int byteCount;
+
+    /** Returns the newest version that the root's leader has published to this server. */
+    public long getLastVersion() {
+        return versions.getLastVersion();
+    }
+
+    public void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
+        if (!versions.addVersionUpdate(versionUpdate)) {
+            return;
+        }
+        // A copy, so that the network frame around the digest can be collected.
+        changes.add(new Change(versionUpdate.version(), versionUpdate.digest().copy()));
+        byteCount += versionUpdate.digest().length();
+        if (versionUpdate.digest().length() == 0) {
+            dropOldest(changes.size());
+        } else if (changes.size() > MAX_VERSION_COUNT || byteCount > MAX_BYTES) {
+            dropOldest(changes.size() / 2);
+        }
+    }
+
+    /** Makes facts exact at version. After false, they are unusable and the node must be read at version. */
+    public boolean advanceFacts(LookupResult facts, long version) {
+        if (facts.newestVersion > version) {
+            return false;
+        }
+        if (facts.version == version) {
+            return true;
+        }
+        if (facts.version > version || !versions.containsVersion(facts.version) || !versions.containsVersion(version)) {
+            return false;
+        }
+        int index = changes.size();
+        while (index > 0 && changes.get(index - 1).version > facts.version) {
+            index--;
+        }
+        for (; index < changes.size() && changes.get(index).version <= version; index++) {
+            Change change = changes.get(index);
+            if (change.digest == null) {
+                change.digest = new ChangeDigest(change.bytes.openReader());
+            }
+            if (!change.digest.advanceFacts(facts)) {
+                return false;
+            }
+        }
+        facts.version = version;
+        return true;
+    }
+
+    private void dropOldest(int count) {
+        List<Change> dropped = changes.subList(0, count);
+        for (Change change : dropped) {
+            versions.dropThrough(change.version);
+            byteCount -= change.bytes.length();
+        }
+        dropped.clear();
+    }
+}

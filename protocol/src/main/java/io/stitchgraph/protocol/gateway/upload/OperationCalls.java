@@ -1,0 +1,262 @@
+package io.stitchgraph.protocol.gateway.upload;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.OperationService;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.coordinator.RootCaller;
+import io.stitchgraph.protocol.gateway.call.Admission;
+import io.stitchgraph.protocol.gateway.call.Call;
+import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.read.ComponentReads;
+import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.operation.LoadBatch;
+import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.LoadReceipts;
+import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationKind;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationRequest;
+import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.protocol.operation.OperationTable;
+import io.stitchgraph.protocol.operation.PartEnd;
+import io.stitchgraph.protocol.placement.Placement;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's calls about operations, which the root's leader answers. Owned by the event loop. */
+public final class OperationCalls implements OperationService, RootCaller {
+    private static final int MAX_CALL_COUNT = 256;
+    private static final long INTERNAL_TIMEOUT_MILLIS = 2000;
+
+    private final Services services;
+    private final Admission admission;
+    private final Admission internalAdmission;
+    private final Uploads uploads;
+
+    public OperationCalls(Services services) {
+        this.services = services;
+        admission = new Admission(services.context(), "calls about operations");
+        internalAdmission = new Admission(services.context(), "calls about operations");
+        uploads = new Uploads(services, this);
+    }
+
+    @Override
+    public void startLoad(
+            String name, int partCount, LoadPart part, long timeoutMillis, Callback<OperationStatus> callback) {
+        var start = new OperationChange.Start(createDefinition(OperationKind.LOAD, name, 0, partCount), part);
+        startOperation(start, timeoutMillis, callback, status -> {
+            OperationRecord load = status.record();
+            LoadPart known = load.findPart(part.number());
+            if (load.definition().partCount() != partCount) {
+                callback.handleFailure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "partCount=%d differs from partCount=%d of the load with this name"
+                                .formatted(partCount, load.definition().partCount()));
+            } else if (known != null && !canJoinPart(known, part.inputId())) {
+                callback.handleFailure(ErrorCode.INVALID_ARGUMENT, describeOtherInput(load, known));
+            } else {
+                callback.handleSuccess(status);
+            }
+        });
+    }
+
+    @Override
+    public Partitioner getPartitioner() {
+        return services.context().partitioner();
+    }
+
+    @Override
+    public void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<LoadReceipts> callback) {
+        LongSupplier remainingMillis = startTimeout(timeoutMillis);
+        findRecord(
+                publicId,
+                timeoutMillis,
+                callback,
+                load -> uploads.stageEdges(load, batch, remainingMillis.getAsLong(), callback));
+    }
+
+    @Override
+    public void finishPart(
+            String publicId, PartEnd end, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
+        changeOperation(
+                publicId,
+                id -> new OperationChange.FinishPart(id, end),
+                timeoutMillis,
+                forwardFailure(callback, status -> {
+                    LoadPart part = status.map(found -> found.record().findPart(end.partNumber()))
+                            .orElse(null);
+                    if (status.isPresent() && part == null) {
+                        callback.handleFailure(
+                                ErrorCode.INVALID_ARGUMENT, "part=" + end.partNumber() + " has not begun");
+                    } else if (part != null && part.differsFrom(end)) {
+                        callback.handleFailure(
+                                ErrorCode.INVALID_ARGUMENT,
+                                describeOtherInput(status.get().record(), part));
+                    } else {
+                        callback.handleSuccess(status);
+                    }
+                }));
+    }
+
+    @Override
+    public void startAudit(String requestId, ReadMode mode, long timeoutMillis, Callback<OperationStatus> callback) {
+        LongSupplier remainingMillis = startTimeout(timeoutMillis);
+        Callback<Components> onVersion = forwardFailure(callback, components -> {
+            long version = components.stamp().version();
+            var start = new OperationChange.Start(createDefinition(OperationKind.AUDIT, requestId, version, 0), null);
+            startOperation(start, remainingMillis.getAsLong(), callback, callback::handleSuccess);
+        });
+        admission.startRequest(
+                ComponentReads.createRead(services, List.of(), mode, onVersion), 1, MAX_CALL_COUNT, timeoutMillis);
+    }
+
+    @Override
+    public void getOperation(String publicId, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
+        if (publicId.isEmpty()) {
+            callback.handleSuccess(Optional.empty());
+        } else {
+            callForStatus(new OperationRequest.ReadStatuses(publicId), timeoutMillis, callback);
+        }
+    }
+
+    @Override
+    public void listOperations(long timeoutMillis, Callback<List<OperationStatus>> callback) {
+        startCall(
+                admission,
+                new OperationRequest.ReadStatuses(""),
+                timeoutMillis,
+                forwardFailure(callback, answer -> callback.handleSuccess(answer.readList(OperationStatus::decode))));
+    }
+
+    @Override
+    public void cancelOperation(
+            String publicId, String reason, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
+        changeOperation(publicId, id -> new OperationChange.Fail(id, reason), timeoutMillis, callback);
+    }
+
+    @Override
+    public void callRoot(OperationRequest request, Consumer<@Nullable ByteReader> onEnd) {
+        startCall(internalAdmission, request, INTERNAL_TIMEOUT_MILLIS, new Callback<>() {
+            @Override
+            public void handleSuccess(ByteReader answer) {
+                onEnd.accept(answer);
+            }
+
+            @Override
+            public void handleFailure(ErrorCode code, String message) {
+                onEnd.accept(null);
+            }
+        });
+    }
+
+    /** inputId 0 joins a part that is finished with a digest, which the end of the part must then repeat. */
+    private static boolean canJoinPart(LoadPart known, long inputId) {
+        return known.inputId() == inputId || (inputId == 0 && known.digest() != LoadPart.NO_DIGEST);
+    }
+
+    private static String describeOtherInput(OperationRecord load, LoadPart part) {
+        return "part %d of the load with this name, operation %s, has another input; choose another name%s"
+                .formatted(part.number(), load.formatPublicId(), load.isEnded() ? "" : ", or cancel that load");
+    }
+
+    /** Returns what is left of timeoutMillis for the second step of a call. */
+    private LongSupplier startTimeout(long timeoutMillis) {
+        long startNanos = services.context().getNanoTime();
+        return () -> Math.max(1, timeoutMillis - (services.context().getNanoTime() - startNanos) / MILLISECOND);
+    }
+
+    private OperationRecord.Definition createDefinition(OperationKind kind, String name, long version, int partCount) {
+        return new OperationRecord.Definition(
+                kind, name, services.context().platform().random().nextInt(), version, partCount);
+    }
+
+    private void startOperation(
+            OperationChange.Start start,
+            long timeoutMillis,
+            Callback<?> callback,
+            Consumer<OperationStatus> onStarted) {
+        callForStatus(start, timeoutMillis, forwardFailure(callback, status -> {
+            if (status.isPresent()) {
+                onStarted.accept(status.get());
+            } else {
+                callback.handleFailure(
+                        ErrorCode.RESOURCE_EXHAUSTED,
+                        OperationTable.MAX_UNFINISHED_COUNT
+                                + " operations of this kind are unfinished; wait for one, or cancel one");
+            }
+        }));
+    }
+
+    private void changeOperation(
+            String publicId,
+            LongFunction<OperationChange> createChange,
+            long timeoutMillis,
+            Callback<Optional<OperationStatus>> callback) {
+        LongSupplier remainingMillis = startTimeout(timeoutMillis);
+        findRecord(publicId, timeoutMillis, callback, record -> {
+            if (record == null) {
+                callback.handleSuccess(Optional.empty());
+            } else {
+                callForStatus(createChange.apply(record.id()), remainingMillis.getAsLong(), callback);
+            }
+        });
+    }
+
+    /** Asks the root only if this server's table lacks publicId. The record may be out of date. */
+    private void findRecord(
+            String publicId, long timeoutMillis, Callback<?> callback, Consumer<@Nullable OperationRecord> onFound) {
+        OperationRecord known = services.context().view().getOperations().findByPublicId(publicId);
+        if (known != null) {
+            onFound.accept(known);
+        } else {
+            getOperation(
+                    publicId,
+                    timeoutMillis,
+                    forwardFailure(
+                            callback,
+                            status -> onFound.accept(
+                                    status.map(OperationStatus::record).orElse(null))));
+        }
+    }
+
+    private void callForStatus(
+            OperationRequest request, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
+        startCall(
+                admission,
+                request,
+                timeoutMillis,
+                forwardFailure(
+                        callback,
+                        answer -> callback.handleSuccess(answer.readList(OperationStatus::decode).stream()
+                                .findFirst())));
+    }
+
+    private void startCall(
+            Admission limit, OperationRequest content, long timeoutMillis, Callback<ByteReader> callback) {
+        var request = new Request<>(callback) {
+            @Override
+            public void start() {
+                Call call = Call.createFor(
+                        this, response -> complete(response.payload().openReader()));
+                services.dispatcher().startCall(Placement.ROOT, new GroupRequest.ManageOperations(content), call);
+            }
+        };
+        limit.startRequest(request, 1, MAX_CALL_COUNT, timeoutMillis);
+    }
+
+    /** Returns a callback that passes a failure on to callback. */
+    private static <T> Callback<T> forwardFailure(Callback<?> callback, Consumer<T> onSuccess) {
+        return Callback.create(onSuccess, callback::handleFailure);
+    }
+}

@@ -1,0 +1,104 @@
+package io.stitchgraph.protocol.gateway.write;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.LookupResult;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.call.Dispatcher;
+import io.stitchgraph.protocol.gateway.call.ItemBatch;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.GatewayRequest.UnresolvedAppend;
+import io.stitchgraph.protocol.message.GatewayRequest.UnresolvedEdge;
+import io.stitchgraph.protocol.message.GroupRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the edges of one loop iteration into one call for each shard and kind. Owned by the event loop. */
+final class Appends {
+    private static final int TARGET_BATCH_BYTES = 256 << 10;
+    /** With the longest keys, about as many bytes. */
+    private static final int MAX_UNRESOLVED_EDGES = 128;
+
+    /** Receives the outcome of each edge. */
+    interface Listener extends ItemBatch.Owner {
+        void handleStored(long version);
+
+        /** The edge belongs to no version, and must be resolved again at minVersion or later. */
+        void handleExpired(int index, long minVersion);
+    }
+
+    private static final class Batch extends ItemBatch<Listener> {
+        final int slot;
+        // The slot decides which of these two is used.
+        final WriteBatchBuilder builder = new WriteBatchBuilder();
+        final List<UnresolvedEdge> unresolvedEdges = new ArrayList<>();
+
+        Batch(int slot) {
+            this.slot = slot;
+        }
+
+        @Override
+        public void handleResponse(CallResponse response) {
+            for (int item = 0; item < owners.size(); item++) {
+                Listener listener = owners.get(item);
+                if (listener.getRequest().isDone()) {
+                    continue;
+                }
+                if (response.status() == CallResponse.Status.OK) {
+                    listener.handleStored(response.value());
+                } else {
+                    listener.handleExpired(indexes.getInt(item), response.value());
+                }
+            }
+        }
+    }
+
+    private final ServerContext context;
+    private final Dispatcher dispatcher;
+    private final CoalescingTask flush;
+    /** For each shard, a slot for resolved edges and then one for unresolved edges. */
+    private final @Nullable Batch[] openBatches;
+
+    private final List<Batch> unsentBatches = new ArrayList<>();
+
+    Appends(ServerContext context, Dispatcher dispatcher) {
+        this.context = context;
+        this.dispatcher = dispatcher;
+        flush = new CoalescingTask(context, this::sendBatches);
+        openBatches = new Batch[2 * context.settings().shardCount()];
+    }
+
+    void appendEdge(int shardId, Edge edge, LookupResult source, LookupResult target, Listener listener, int index) {
+        addItem(2 * shardId, listener, index).builder.addEdge(edge, source, target);
+    }
+
+    void appendUnresolvedEdge(int shardId, UnresolvedEdge edge, Listener listener, int index) {
+        addItem(2 * shardId + 1, listener, index).unresolvedEdges.add(edge);
+    }
+
+    private Batch addItem(int slot, Listener listener, int index) {
+        Batch batch = openBatches[slot];
+        if (batch == null
+                || batch.builder.getByteCount() >= TARGET_BATCH_BYTES
+                || batch.unresolvedEdges.size() == MAX_UNRESOLVED_EDGES) {
+            batch = new Batch(slot);
+            openBatches[slot] = batch;
+            unsentBatches.add(batch);
+            flush.runSoon();
+        }
+        batch.addItem(listener, index);
+        return batch;
+    }
+
+    private void sendBatches() {
+        for (Batch batch : unsentBatches) {
+            openBatches[batch.slot] = null;
+            GroupRequest append = batch.unresolvedEdges.isEmpty()
+                    ? new GroupRequest.Append(batch.builder.buildBatch(context))
+                    : new UnresolvedAppend(batch.unresolvedEdges, false);
+            dispatcher.startCall(batch.slot / 2, append, batch);
+        }
+        unsentBatches.clear();
+    }
+}

@@ -1,0 +1,213 @@
+package io.stitchgraph.protocol.gateway.write;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.LookupResult;
+import io.stitchgraph.platform.TimedStep;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.call.StepTimer;
+import io.stitchgraph.protocol.gateway.lookup.Lookups;
+import io.stitchgraph.protocol.gateway.read.NodeReader;
+import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.metadata.RestoreState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write of edges with its check, in four steps:
+ *
+ * <ol>
+ *   <li>A {@link RepeatSearch} drops the edges that are stored already. If that leaves none, the write is a fresh read.
+ *   <li>A {@link Resolution} reads the labels and summaries of the others. In a large cluster, it leaves a
+ *       payment's remote sources to the {@link SourceResolver} at their shard's leader.
+ *   <li>{@link Appends} sends them to their shards' leaders. Edges that expire return to step 2.
+ *   <li>The check starts from the facts of step 2 while the edges commit, and ends at their version.
+ * </ol>
+ */
+final class EdgeWrite extends Request<Components> implements Appends.Listener, RepeatSearch.Listener {
+    /** A larger write is a batch. Reading ahead for each of its edges would cost more than it saves. */
+    private static final int MAX_PAYMENT_EDGES = 16;
+
+    private final Services services;
+    private final Appends appends;
+    private final RepeatFinder repeats;
+    private final StepTimer<Components> timer;
+    private final List<Edge> edges;
+    private final List<byte[]> checkKeys;
+    private final WriteKeys keys;
+    private final NodeReader check;
+    /** The edges of this round. Once they are appended, it collects those that expire. */
+    private final IntArrayList roundEdges;
+
+    private Lookups.At at = Lookups.At.ANY_VERSION;
+    private @Nullable Resolution resolution;
+    private boolean hasStartedCheck;
+    private int pendingEdgeCount;
+    private long version;
+
+    EdgeWrite(
+            Services services,
+            Appends appends,
+            RepeatFinder repeats,
+            List<Edge> edges,
+            List<byte[]> checkKeys,
+            Callback<Components> callback) {
+        var stepTimer = new StepTimer<>(services.context().platform(), callback);
+        super(stepTimer);
+        timer = stepTimer;
+        this.services = services;
+        this.appends = appends;
+        this.repeats = repeats;
+        this.edges = edges;
+        this.checkKeys = checkKeys;
+        keys = new WriteKeys(services.context().partitioner(), edges, checkKeys);
+        roundEdges = new IntArrayList(edges.size());
+        check = new NodeReader(services, this, checkKeys, NodeReader.Purpose.COUNTS);
+    }
+
+    @Override
+    public void start() {
+        timer.startStep(TimedStep.REPEAT_SEARCH);
+        if (edges.size() <= MAX_PAYMENT_EDGES) {
+            new RepeatSearch(services, repeats, edges, keys, this).start();
+        } else {
+            handleNewEdges(new long[edges.size()]);
+        }
+    }
+
+    @Override
+    public Request<?> getRequest() {
+        return this;
+    }
+
+    @Override
+    public void handleStored(long storedVersion) {
+        version = Math.max(version, storedVersion);
+        finishEdge();
+    }
+
+    @Override
+    public void handleExpired(int edge, long minVersion) {
+        at = new Lookups.At(Math.max(at.version(), minVersion), true);
+        roundEdges.add(edge);
+        finishEdge();
+    }
+
+    /** The source of an edge is in the component of its target, and its label is a local lookup on a routed write. */
+    @Override
+    public void handleProbableRepeat() {
+        timer.startStep(TimedStep.READ_VERSION);
+        hasStartedCheck = true;
+        for (int position = 0; position < checkKeys.size(); position++) {
+            check.startEarly(position, findLocalNeighbor(keys.getCheckKey(position)));
+        }
+    }
+
+    @Override
+    public void handleRepeat(long confirmedVersion) {
+        services.context().addCount(Counter.REPEATED_EDGES, edges.size());
+        timer.startStep(TimedStep.CHECK);
+        check.readAtLeast(confirmedVersion, this::completeCheck);
+    }
+
+    @Override
+    public void handleNewEdges(long[] storedVersions) {
+        for (int edge = 0; edge < edges.size(); edge++) {
+            if (storedVersions[edge] == 0) {
+                roundEdges.add(edge);
+            }
+        }
+        services.context().addCount(Counter.REPEATED_EDGES, edges.size() - roundEdges.size());
+        // Without relays the cluster is small, and the lookups of many writes share their frames.
+        resolveEdges(
+                edges.size() <= MAX_PAYMENT_EDGES && services.context().view().hasRelays());
+    }
+
+    /** Returns a source with an edge to key, if this server hosts that source and not key. */
+    private byte @Nullable [] findLocalNeighbor(int key) {
+        for (int edge = 0; edge < edges.size() && !services.hostsKey(keys.getHash(key)); edge++) {
+            int source = keys.getSource(edge);
+            if (keys.getTarget(edge) == key && services.hostsKey(keys.getHash(source))) {
+                return keys.getKey(source);
+            }
+        }
+        return null;
+    }
+
+    private void resolveEdges(boolean defersSources) {
+        timer.startStep(TimedStep.LOOKUP);
+        boolean isPayment = edges.size() <= MAX_PAYMENT_EDGES && !checkKeys.isEmpty();
+        resolution = new Resolution(services, this, keys, roundEdges, at, isPayment, this::appendEdges);
+        resolution.start(hasStartedCheck ? 0 : checkKeys.size(), defersSources);
+    }
+
+    private void appendEdges() {
+        timer.startStep(TimedStep.COMMIT);
+        Resolution facts = Objects.requireNonNull(resolution);
+        pendingEdgeCount = roundEdges.size();
+        for (int index = 0; index < roundEdges.size(); index++) {
+            int edge = roundEdges.getInt(index);
+            int source = keys.getSource(edge);
+            int shardId = services.context().partitioner().getShard(keys.getHash(source));
+            if (facts.isDeferred(source)) {
+                appends.appendUnresolvedEdge(shardId, facts.createUnresolvedEdge(edge, edges.get(edge)), this, edge);
+            } else {
+                LookupResult target = facts.getPairFacts(keys.getTarget(edge));
+                appends.appendEdge(shardId, edges.get(edge), facts.getPairFacts(source), target, this, edge);
+            }
+        }
+        roundEdges.clear();
+        facts.runWhenComplete(this::startCheck);
+    }
+
+    private void startCheck() {
+        if (hasStartedCheck) {
+            return;
+        }
+        hasStartedCheck = true;
+        for (int position = 0; position < checkKeys.size(); position++) {
+            int key = keys.getCheckKey(position);
+            LookupResult facts = Objects.requireNonNull(resolution).copyCheckFacts(key);
+            facts.willExist = keys.isEndpoint(key);
+            check.startFromFacts(position, facts);
+        }
+    }
+
+    private void finishEdge() {
+        if (--pendingEdgeCount > 0) {
+            return;
+        }
+        startCheck();
+        if (roundEdges.isEmpty()) {
+            services.context().view().observeVersion(version);
+            timer.startStep(TimedStep.CHECK);
+            check.readAt(version, this::completeCheck);
+        } else {
+            resolveEdges(/* defersSources= */ false);
+        }
+    }
+
+    private void completeCheck(NodeReader reader) {
+        version = reader.getVersion();
+        services.context().addCount(Counter.EDGES_WRITTEN, edges.size());
+        services.metadataBarrier().runWhenKnown(this, version, () -> sendResult(reader));
+    }
+
+    /** During a restore the edges are stored, and only the check is refused. */
+    private void sendResult(NodeReader reader) {
+        RestoreState restore = services.context().view().getMetadata().content().restore();
+        if (!checkKeys.isEmpty() && restore != null) {
+            fail(ErrorCode.UNAVAILABLE, restore.createStatus().description());
+        } else if (!checkKeys.isEmpty() && services.metadataBarrier().isSkipped(version)) {
+            fail(ErrorCode.UNAVAILABLE, "a restore ended during this check; send it again");
+        } else {
+            complete(new Components(reader.listStates(), new ReadStamp(version, ReadStamp.NO_LAG)));
+        }
+    }
+}

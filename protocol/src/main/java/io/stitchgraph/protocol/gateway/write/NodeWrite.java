@@ -1,0 +1,131 @@
+package io.stitchgraph.protocol.gateway.write;
+
+import io.stitchgraph.core.Endpoint;
+import io.stitchgraph.core.GraphChanges;
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.gateway.call.Call;
+import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.lookup.Lookups;
+import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
+import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.protocol.placement.Placement;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the absent nodes among some keys, without an edge or a ban: the root gets a pair of each with itself. */
+final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
+    private final Services services;
+    private final List<byte[]> keys;
+    private int pendingPartCount;
+    private long version;
+    private boolean hasAppended;
+
+    NodeWrite(Services services, List<byte[]> keys, Callback<Long> callback) {
+        super(callback);
+        this.services = services;
+        this.keys = keys;
+    }
+
+    @Override
+    public void start() {
+        Map<Integer, List<byte[]>> keysByShard =
+                services.context().partitioner().groupByShard(keys);
+        pendingPartCount = keysByShard.size();
+        keysByShard.forEach((shardId, shardKeys) -> new Part(shardId, shardKeys).resolveKeys(0));
+    }
+
+    private void finishPart(long partVersion) {
+        version = Math.max(version, partVersion);
+        services.context().view().observeVersion(version);
+        if (--pendingPartCount > 0) {
+            return;
+        }
+        if (hasAppended) {
+            complete(version);
+        } else {
+            // The replicas that have answered may lack writes that were acknowledged before this one began.
+            services.readVersions().confirmVersion(this);
+        }
+    }
+
+    @Override
+    public void handleConfirmation(ReadVersions.Confirmation confirmation) {
+        complete(Math.max(version, confirmation.version()));
+    }
+
+    @Override
+    public void handleUnavailable() {
+        fail(ErrorCode.UNAVAILABLE, services.dispatcher().describeUnavailable(Placement.ROOT));
+    }
+
+    /** One attempt on one shard. */
+    private final class Part implements Lookups.Listener {
+        private final int shardId;
+        private final List<byte[]> shardKeys;
+        private final ByteWriter changes = new ByteWriter();
+        private long resolvedVersion = WriteBatch.NO_LOOKUPS;
+        private int resolvedCount;
+
+        Part(int shardId, List<byte[]> shardKeys) {
+            this.shardId = shardId;
+            this.shardKeys = shardKeys;
+        }
+
+        void resolveKeys(long minVersion) {
+            var at = new Lookups.At(
+                    Math.max(minVersion, services.context().view().getLatestVersion()), true);
+            services.lookups().findNodes(shardKeys, at, this);
+        }
+
+        @Override
+        public Request<?> getRequest() {
+            return NodeWrite.this;
+        }
+
+        @Override
+        public void handleNode(int index, long label, boolean banned, long readVersion) {
+            version = Math.max(version, readVersion);
+            if (label == Labels.NONE) {
+                var node = new Endpoint(shardKeys.get(index), Labels.NONE, null);
+                GraphChanges.writePair(changes, node, node);
+                resolvedVersion = Math.min(resolvedVersion, readVersion);
+            }
+            if (++resolvedCount < shardKeys.size()) {
+                return;
+            }
+            if (changes.getLength() == 0) {
+                finishPart(readVersion);
+            } else {
+                var batch = new WriteBatch(resolvedVersion, Bytes.wrap(changes), Bytes.EMPTY, null);
+                services.dispatcher()
+                        .startCall(
+                                shardId,
+                                new GroupRequest.Append(batch),
+                                Call.createFor(NodeWrite.this, this::handleAssignment));
+            }
+        }
+
+        @Override
+        public void handleSummary(int index, @Nullable Summary summary, long readVersion) {
+            throw new IllegalStateException("a write of nodes looks up no summary");
+        }
+
+        private void handleAssignment(CallResponse response) {
+            if (response.status() == CallResponse.Status.OK) {
+                hasAppended = true;
+                finishPart(response.value());
+            } else {
+                new Part(shardId, shardKeys).resolveKeys(response.value());
+            }
+        }
+    }
+}

@@ -1,0 +1,256 @@
+package io.stitchgraph.protocol.gateway.write;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.LookupResult;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.lookup.Lookups;
+import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.message.GatewayRequest.LabelSummary;
+import io.stitchgraph.protocol.message.GatewayRequest.UnresolvedEdge;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the facts that some edges of a write need: the label of each distinct key, and the summary of each component that
+ * an edge may merge.
+ *
+ * <p>A summary needs its label first. A payment usually avoids that second round trip: a replica returns the summary with
+ * the label if its server also hosts the component's home shard, and the source's summary is requested while the targets'
+ * labels are still on their way. The check then needs the same summary anyway.
+ */
+final class Resolution implements Lookups.Listener {
+    private static final int NO_KEY = -1;
+
+    /** The summary of one label, at a version of its own. */
+    private static final class SummaryFact {
+        @Nullable
+        Summary summary;
+
+        long version;
+        boolean isPending;
+        /** True if a pair carries it. */
+        boolean isRequired;
+    }
+
+    private final Services services;
+    private final Request<?> request;
+    private final WriteKeys keys;
+    private final IntList edges;
+    private final Lookups.At at;
+    private final boolean isPayment;
+    private final Runnable onResolved;
+    /** By key index; null for a key that is not needed. */
+    private final @Nullable LookupResult[] nodes;
+
+    private final Long2ObjectOpenHashMap<SummaryFact> summariesByLabel = new Long2ObjectOpenHashMap<>(2);
+    private @Nullable Runnable onComplete;
+    /** The first source that is looked up. */
+    private int mainSource = NO_KEY;
+
+    private int pendingLabelCount;
+    private int pendingSummaryCount;
+    private int pendingRequiredCount;
+
+    /** @param onResolved runs once the pairs of edges can be built */
+    Resolution(
+            Services services,
+            Request<?> request,
+            WriteKeys keys,
+            IntList edges,
+            Lookups.At at,
+            boolean isPayment,
+            Runnable onResolved) {
+        this.services = services;
+        this.request = request;
+        this.keys = keys;
+        this.edges = edges;
+        this.at = at;
+        this.isPayment = isPayment;
+        this.onResolved = onResolved;
+        nodes = new LookupResult[keys.getCount()];
+    }
+
+    /** Takes what another gateway has read for the edge with this index. Call it before {@link #start}. */
+    void addKnownFacts(int edge, UnresolvedEdge known) {
+        int key = keys.getTarget(edge);
+        var node = new LookupResult(keys.getHash(key));
+        node.label = known.targetLabel();
+        node.version = known.targetVersion();
+        nodes[key] = node;
+        known.summaries().forEach(fact -> handleEarlySummary(key, fact.label(), fact.summary(), fact.version()));
+    }
+
+    /**
+     * Also looks up the first checkKeyCount keys of the check.
+     *
+     * @param defersSources whether to skip each remote key that is needed only as a source
+     */
+    void start(int checkKeyCount, boolean defersSources) {
+        for (int index = 0; index < edges.size(); index++) {
+            findNode(keys.getTarget(edges.getInt(index)));
+        }
+        for (int position = 0; position < checkKeyCount; position++) {
+            findNode(keys.getCheckKey(position));
+        }
+        for (int index = 0; index < edges.size(); index++) {
+            int source = keys.getSource(edges.getInt(index));
+            if (!defersSources || services.hostsKey(keys.getHash(source))) {
+                findNode(source);
+                mainSource = mainSource == NO_KEY ? source : mainSource;
+            }
+        }
+        if (pendingLabelCount == 0) {
+            requireSummaries();
+        }
+    }
+
+    /** Returns true if the label of the source key was not read. */
+    boolean isDeferred(int key) {
+        return nodes[key] == null;
+    }
+
+    /** A deferred source is usually in the component of the main source or of its target, so those summaries go along. */
+    UnresolvedEdge createUnresolvedEdge(int index, Edge edge) {
+        LookupResult target = getNode(keys.getTarget(index));
+        List<LabelSummary> summaries = new ArrayList<>(2);
+        addSummary(target.label, summaries);
+        if (mainSource != NO_KEY && getNode(mainSource).label != target.label) {
+            addSummary(getNode(mainSource).label, summaries);
+        }
+        return new UnresolvedEdge(edge, target.label, target.version, summaries);
+    }
+
+    /** Runs task once no lookup is pending. Call it after onResolved. */
+    void runWhenComplete(Runnable task) {
+        if (pendingSummaryCount == 0) {
+            task.run();
+        } else {
+            onComplete = task;
+        }
+    }
+
+    /** Returns the facts of key for a pair. */
+    LookupResult getPairFacts(int key) {
+        LookupResult node = getNode(key);
+        SummaryFact fact = summariesByLabel.get(node.label);
+        return fact != null && fact.isRequired ? node.copyWithSummary(fact.summary, fact.version) : node;
+    }
+
+    /** Returns a copy of the facts of key, with its summary if that has arrived. */
+    LookupResult copyCheckFacts(int key) {
+        LookupResult node = getNode(key);
+        SummaryFact fact = summariesByLabel.get(node.label);
+        return fact != null && fact.summary != null
+                ? node.copyWithSummary(fact.summary, fact.version)
+                : node.copyWithSummary(null, node.version);
+    }
+
+    @Override
+    public Request<?> getRequest() {
+        return request;
+    }
+
+    @Override
+    public void handleNode(int key, long label, boolean banned, long version) {
+        LookupResult node = getNode(key);
+        node.label = label;
+        node.banned = banned;
+        node.version = version;
+        if (--pendingLabelCount == 0) {
+            requireSummaries();
+        } else if (isPayment && key == mainSource) {
+            requestSummary(key);
+        }
+    }
+
+    @Override
+    public void handleEarlySummary(int key, long label, Summary summary, long version) {
+        if (!summariesByLabel.containsKey(label)) {
+            var fact = new SummaryFact();
+            fact.summary = summary;
+            fact.version = version;
+            summariesByLabel.put(label, fact);
+        }
+    }
+
+    @Override
+    public void handleSummary(int key, @Nullable Summary summary, long version) {
+        SummaryFact fact = summariesByLabel.get(getNode(key).label);
+        fact.summary = summary;
+        fact.version = version;
+        fact.isPending = false;
+        pendingSummaryCount--;
+        if (fact.isRequired && --pendingRequiredCount == 0) {
+            onResolved.run();
+        } else if (pendingSummaryCount == 0 && onComplete != null) {
+            onComplete.run();
+        }
+    }
+
+    private LookupResult getNode(int key) {
+        return Objects.requireNonNull(nodes[key]);
+    }
+
+    private void addSummary(long label, List<LabelSummary> summaries) {
+        SummaryFact fact = summariesByLabel.get(label);
+        if (fact != null && fact.summary != null) {
+            summaries.add(new LabelSummary(label, fact.version, fact.summary));
+        }
+    }
+
+    private void findNode(int key) {
+        if (nodes[key] == null) {
+            nodes[key] = new LookupResult(keys.getHash(key));
+            pendingLabelCount++;
+            services.lookups().findNode(keys.getKey(key), keys.getHash(key), at, isPayment, this, key);
+        }
+    }
+
+    private void requireSummaries() {
+        int earlySummaryCount = pendingSummaryCount;
+        for (int index = 0; index < edges.size(); index++) {
+            int source = keys.getSource(edges.getInt(index));
+            int target = keys.getTarget(edges.getInt(index));
+            source = isDeferred(source) ? mainSource : source;
+            if (source != NO_KEY && !WriteBatchBuilder.isRedundant(getNode(source), getNode(target))) {
+                requireSummary(source);
+                requireSummary(target);
+            }
+        }
+        services.context().addCount(Counter.SECOND_LOOKUP_ROUNDS, pendingSummaryCount > earlySummaryCount ? 1 : 0);
+        if (pendingRequiredCount == 0) {
+            onResolved.run();
+        }
+    }
+
+    private void requireSummary(int key) {
+        SummaryFact fact = requestSummary(key);
+        if (fact != null && !fact.isRequired) {
+            fact.isRequired = true;
+            pendingRequiredCount += fact.isPending ? 1 : 0;
+        }
+    }
+
+    /** Returns null if a pair needs no summary of the key's component. */
+    private @Nullable SummaryFact requestSummary(int key) {
+        long label = getNode(key).label;
+        if (!services.heavyCache().needsSummary(label)) {
+            return null;
+        }
+        SummaryFact fact = summariesByLabel.get(label);
+        if (fact == null) {
+            fact = new SummaryFact();
+            fact.isPending = true;
+            pendingSummaryCount++;
+            summariesByLabel.put(label, fact);
+            services.lookups().findSummary(label, at, this, key);
+        }
+        return fact;
+    }
+}

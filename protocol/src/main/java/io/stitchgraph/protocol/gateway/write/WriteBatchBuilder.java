@@ -1,0 +1,46 @@
+package io.stitchgraph.protocol.gateway.write;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Endpoint;
+import io.stitchgraph.core.GraphChanges;
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.LookupResult;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.WriteBatch;
+
+/** Encodes resolved edges for one shard, with a pair for each edge that may merge two components. */
+final class WriteBatchBuilder {
+    private final ByteWriter edges = new ByteWriter(256);
+    private final ByteWriter changes = new ByteWriter(0);
+    private long resolvedVersion = WriteBatch.NO_LOOKUPS;
+    private int pairCount;
+
+    /** Edges are only added, so nodes that shared a label at any version are still connected. */
+    static boolean isRedundant(LookupResult source, LookupResult target) {
+        return source.label != Labels.NONE && source.label == target.label;
+    }
+
+    void addEdge(Edge edge, LookupResult source, LookupResult target) {
+        edge.encode(edges);
+        if (!isRedundant(source, target)) {
+            GraphChanges.writePair(
+                    changes,
+                    new Endpoint(edge.source(), source.label, source.summary),
+                    new Endpoint(edge.target(), target.label, target.summary));
+            resolvedVersion = Math.min(resolvedVersion, Math.min(source.version, target.version));
+            pairCount++;
+        }
+    }
+
+    int getByteCount() {
+        return edges.getLength() + changes.getLength();
+    }
+
+    WriteBatch buildBatch(ServerContext context) {
+        context.addCount(Counter.PAIRS_SENT, pairCount);
+        return new WriteBatch(resolvedVersion, Bytes.wrap(changes), Bytes.wrap(edges), null);
+    }
+}

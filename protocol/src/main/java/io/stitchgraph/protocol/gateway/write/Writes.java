@@ -1,0 +1,203 @@
+package io.stitchgraph.protocol.gateway.write;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.protocol.api.BanRequest;
+import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.ban.ArrivalOrder;
+import io.stitchgraph.protocol.gateway.ban.BanWrite;
+import io.stitchgraph.protocol.gateway.ban.VersionTimeline;
+import io.stitchgraph.protocol.gateway.call.Admission;
+import io.stitchgraph.protocol.gateway.call.CheckActivity;
+import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.call.SlicedRequest;
+import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.message.ResourceExhaustion;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Admits the writes of one gateway. Checks have a limit of their own, so that no other write can displace them. Checks
+ * and ordinary batches, also of bans without basedOnVersion, start at once, and all other writes are sliced. Owned by the event loop.
+ */
+public final class Writes {
+    private static final int MAX_ORDINARY_BATCH_EDGES = 1000;
+    private static final int MAX_COST_LIMIT = 65_536;
+    private static final int MIN_COST_LIMIT = 2048;
+
+    /** Clients send all checks of a hot key to one gateway, and most of a check's cost is not pairs. */
+    private static final int MIN_CHECK_COST_LIMIT = 4 * MIN_COST_LIMIT;
+
+    /** Admitted writes are due within half of their timeouts, so these two bound their rate beside checks. */
+    private static final long MAX_YIELDING_KEY_BYTES = 4 << 20;
+
+    private static final int YIELDING_COST_FACTOR = 2;
+
+    private final Services services;
+    private final ServerContext context;
+    private final Appends appends;
+    private final RepeatFinder repeats;
+    private final Admission checks;
+    private final Admission batches;
+    private final VersionTimeline timeline = new VersionTimeline();
+
+    public Writes(Services services, RepeatFinder repeats) {
+        this.services = services;
+        context = services.context();
+        this.repeats = repeats;
+        appends = new Appends(context, services.dispatcher());
+        checks = new Admission(context, "writes");
+        batches = new Admission(context, "writes");
+        context.view().watchLatestVersion(version -> timeline.addVersion(version, context.getNanoTime()));
+    }
+
+    public long getCostInFlight() {
+        return checks.getCostInFlight() + batches.getCostInFlight();
+    }
+
+    public void writeEdges(
+            List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback) {
+        if (refuseForExhaustion(false, edges.size(), callback)) {
+            return;
+        }
+        int itemCount = edges.size() + checkKeys.size();
+        long byteCount = Admission.countKeyBytes(checkKeys);
+        for (Edge edge : edges) {
+            byteCount += countBytes(edge);
+        }
+        if (itemCount <= CheckActivity.MAX_CHECK_ITEMS) {
+            services.checks().recordCheck();
+            startWrite(
+                    checks,
+                    new EdgeWrite(services, appends, repeats, edges, checkKeys, callback),
+                    itemCount,
+                    byteCount,
+                    timeoutMillis);
+        } else if (edges.size() <= MAX_ORDINARY_BATCH_EDGES) {
+            startWrite(
+                    batches,
+                    new EdgeWrite(services, appends, repeats, edges, checkKeys, callback),
+                    itemCount,
+                    byteCount,
+                    timeoutMillis);
+        } else {
+            // The version of the last slice includes the others, which were acknowledged before it began.
+            var write = new SlicedRequest<Edge, Components>(
+                    context,
+                    services.bulkWrites(),
+                    edges,
+                    Writes::countBytes,
+                    (slice, isLast, _, onResult) ->
+                            new EdgeWrite(services, appends, repeats, slice, isLast ? checkKeys : List.of(), onResult),
+                    (_, later) -> later,
+                    callback);
+            startWrite(batches, write, itemCount, byteCount, timeoutMillis);
+        }
+    }
+
+    /** A key is in only one slice, because a request takes effect at most once for each node. */
+    public void writeBans(BanRequest request, long timeoutMillis, Callback<BanResult> callback) {
+        List<byte[]> keys = request.keys();
+        if (refuseForExhaustion(true, keys.size(), callback)) {
+            return;
+        }
+        var arrivalOrder = new ArrivalOrder(context, timeline, request.sender(), timeoutMillis);
+        Map<ByteBuffer, Integer> keyIndexes = request.export() == null
+                ? Map.of()
+                : IntStream.range(0, keys.size())
+                        .boxed()
+                        .collect(
+                                Collectors.toMap(index -> ByteBuffer.wrap(keys.get(index)), index -> index, Math::min));
+        Set<ByteBuffer> startedKeys = new HashSet<>();
+        BiFunction<List<byte[]>, Callback<BanResult>, BanWrite> createWrite = (slice, onResult) -> new BanWrite(
+                services,
+                slice.stream()
+                        .filter(key -> startedKeys.add(ByteBuffer.wrap(key)))
+                        .toList(),
+                request,
+                keyIndexes,
+                arrivalOrder,
+                onResult);
+        // While it waits for its position, a later opposite request can overtake it, which makes it fail.
+        boolean startsAtOnce = request.basedOnVersion().isEmpty() && keys.size() <= MAX_ORDINARY_BATCH_EDGES;
+        Request<BanResult> write = startsAtOnce
+                ? createWrite.apply(keys, callback)
+                : new SlicedRequest<byte[], BanResult>(
+                        context,
+                        services.bulkWrites(),
+                        keys,
+                        key -> key.length,
+                        (slice, _, _, onResult) -> createWrite.apply(slice, onResult),
+                        (earlier, later) -> new BanResult(
+                                Math.max(earlier.version(), later.version()),
+                                Stream.concat(earlier.skippedKeys().stream(), later.skippedKeys().stream())
+                                        .toList()),
+                        callback);
+        startWrite(batches, write, keys.size(), Admission.countKeyBytes(keys), timeoutMillis);
+    }
+
+    public void writeNodes(List<byte[]> keys, long timeoutMillis, Callback<Long> callback) {
+        if (refuseForExhaustion(false, keys.size(), callback)) {
+            return;
+        }
+        var write = new SlicedRequest<byte[], Long>(
+                context,
+                services.bulkWrites(),
+                keys,
+                key -> key.length,
+                (slice, _, _, onResult) -> new NodeWrite(services, slice, onResult),
+                Math::max,
+                callback);
+        startWrite(batches, write, keys.size(), Admission.countKeyBytes(keys), timeoutMillis);
+    }
+
+    private void startWrite(Admission admission, Request<?> write, int itemCount, long byteCount, long timeoutMillis) {
+        long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes();
+        boolean isYielding = write instanceof SlicedRequest && services.checks().isActive();
+        if (isYielding) {
+            byteLimit = Math.min(byteLimit, MAX_YIELDING_KEY_BYTES);
+        }
+        long costLimit = computeCostLimit(admission == checks ? MIN_CHECK_COST_LIMIT : MIN_COST_LIMIT);
+        admission.startRequest(
+                write,
+                Admission.computeCost(
+                        isYielding ? YIELDING_COST_FACTOR * itemCount : itemCount, byteCount, costLimit, byteLimit),
+                costLimit,
+                timeoutMillis);
+    }
+
+    /** Returns true if it has failed callback. */
+    private boolean refuseForExhaustion(boolean isBan, int itemCount, Callback<?> callback) {
+        ResourceExhaustion exhaustion = context.view().getExhaustion();
+        if (exhaustion == null || (isBan && itemCount <= exhaustion.maxBanCount())) {
+            return false;
+        }
+        callback.handleFailure(ErrorCode.RESOURCE_EXHAUSTED, exhaustion.formatRefusal());
+        return true;
+    }
+
+    /**
+     * The pairs in flight on all gateways must stay well below windowEntryCount. Otherwise their reports expire, and
+     * resolving them again adds to the load that made them expire.
+     */
+    private long computeCostLimit(int minLimit) {
+        int windowShare = context.settings().windowEntryCount()
+                / context.view().getPlacement().servers().size()
+                / 2;
+        return Math.clamp(windowShare, minLimit, MAX_COST_LIMIT);
+    }
+
+    private static int countBytes(Edge edge) {
+        return edge.source().length + edge.target().length + edge.type().length;
+    }
+}

@@ -1,0 +1,100 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.RequestOrigin;
+import io.stitchgraph.protocol.api.SourceExport;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a ban request on one shard, for the shard's leader. The response is OK with the version, or
+ * RESOLVE_AGAIN: with a {@link Refusal} as its payload, or without a payload if the attempt expired.
+ *
+ * @param writeId the same in all attempts, of which at most one takes effect
+ * @param requestHash the same in all copies that a client sent of the request, or {@link #NO_REQUEST_HASH}
+ * @param firstResolvedVersion a version older than any at which an attempt can have taken effect
+ * @param resolvedVersion the oldest version at which a fact in targets was read
+ * @param basedOnVersion the request's, or else the condition under which the gateway returns ticket
+ * @param isDelayed true if basedOnVersion is that condition
+ * @param ticket that of the last refusal, or {@link #NO_TICKET}
+ * @param export null for a user's decision
+ */
+public record BanGroupRequest(
+        long writeId,
+        long requestHash,
+        RequestOrigin origin,
+        long firstResolvedVersion,
+        long resolvedVersion,
+        boolean banned,
+        OptionalLong basedOnVersion,
+        boolean isDelayed,
+        long ticket,
+        List<Target> targets,
+        @Nullable SourceExport export)
+        implements GroupRequest {
+    public static final long NO_TICKET = 0;
+    public static final long NO_REQUEST_HASH = 0;
+
+    /** A key, and the {@code GraphChanges} record that the leader logs if the node's state has to flip. */
+    public record Target(byte[] key, byte[] change) {}
+
+    /**
+     * Why an attempt has no effect.
+     *
+     * @param ticket identifies the position in the leader's queue that the next attempt takes, or is {@link #NO_TICKET}
+     * @param skippedIndexes the targets that the next attempt must omit
+     */
+    public record Refusal(long ticket, List<Integer> skippedIndexes) {
+        public static Refusal decode(Bytes payload) {
+            ByteReader reader = payload.openReader();
+            return new Refusal(reader.readLong(), MessageCodec.decodeIds(reader));
+        }
+
+        public void sendTo(Caller caller) {
+            var writer = new ByteWriter().writeLong(ticket);
+            MessageCodec.encodeIds(skippedIndexes, writer);
+            caller.messenger()
+                    .send(
+                            caller.serverId(),
+                            new CallResponse(
+                                    caller.callId(), CallResponse.Status.RESOLVE_AGAIN, 0, Bytes.wrap(writer)));
+        }
+    }
+
+    static BanGroupRequest decode(ByteReader reader) {
+        return new BanGroupRequest(
+                reader.readLong(),
+                reader.readLong(),
+                new RequestOrigin(reader.readLong(), reader.readVarint()),
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readBoolean(),
+                reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty(),
+                reader.readBoolean(),
+                reader.readLong(),
+                reader.readList(in -> new Target(in.readBytes(), in.readBytes())),
+                reader.readBoolean() ? SourceExport.decode(reader) : null);
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+        writer.writeLong(writeId)
+                .writeLong(requestHash)
+                .writeLong(origin.connectionId())
+                .writeVarint(origin.sequenceNumber())
+                .writeVarint(firstResolvedVersion)
+                .writeVarint(resolvedVersion);
+        writer.writeBoolean(banned).writeBoolean(basedOnVersion.isPresent());
+        basedOnVersion.ifPresent(writer::writeVarint);
+        writer.writeBoolean(isDelayed)
+                .writeLong(ticket)
+                .writeList(
+                        targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()))
+                .writeBoolean(export != null);
+        if (export != null) {
+            export.encode(writer);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.core.EncodedList;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.RestoreStep;
+import io.stitchgraph.protocol.operation.OperationRequest;
+import io.stitchgraph.protocol.placement.Placement;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What a gateway asks of a group, inside a {@link CallRequest}. */
+public sealed interface GroupRequest extends Message
+        permits GroupRequest.Lookup,
+                GroupRequest.Append,
+                GroupRequest.Scan,
+                GroupRequest.ChangePlacement,
+                GroupRequest.ChangeRestore,
+                GroupRequest.ManageOperations,
+                GatewayRequest,
+                BanGroupRequest,
+                StageRequest {
+    /**
+     * A batch of point reads. Each item is a version (absent if isLatest), and then either a label, or whether a summary
+     * is requested and a key. The response has the replica's version, and for each item an optional summary or reference, or a label with
+     * the ban state and, if the server has it at hand, the summary.
+     *
+     * @param minVersion the version that the replica must have applied
+     */
+    record Lookup(boolean isSummary, boolean isLatest, long minVersion, Bytes items) implements GroupRequest {
+        static Lookup decode(ByteReader reader) {
+            return new Lookup(reader.readBoolean(), reader.readBoolean(), reader.readVarint(), Bytes.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            items.encode(writer.writeBoolean(isSummary).writeBoolean(isLatest).writeVarint(minVersion));
+        }
+    }
+
+    /**
+     * A write of edges, for the shard's leader. The response has the version that contains it.
+     *
+     * @param needsLeaderAnswer true if an answer from the root, along the path of its frames, may not reach the gateway
+     * @param probeNumber above 0 in a probe, which has no edges and asks whether the leader has the call already
+     */
+    record Append(WriteBatch batch, boolean needsLeaderAnswer, int probeNumber) implements GroupRequest {
+        public Append(WriteBatch batch, boolean needsLeaderAnswer) {
+            this(batch, needsLeaderAnswer, 0);
+        }
+
+        public Append(WriteBatch batch) {
+            this(batch, false);
+        }
+
+        public static Append createProbe(int probeNumber) {
+            return new Append(new WriteBatch(WriteBatch.NO_LOOKUPS, Bytes.EMPTY, Bytes.EMPTY, null), true, probeNumber);
+        }
+
+        static Append decode(ByteReader reader) {
+            return new Append(WriteBatch.decode(reader), reader.readBoolean(), reader.readVarint32());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            batch.encode(writer);
+            writer.writeBoolean(needsLeaderAnswer).writeVarint(probeNumber);
+        }
+    }
+
+    /** A bounded part of a listing or an export. The response is a {@link Result}. */
+    record Scan(Kind kind, long label, long version, byte[] position, int limit) implements GroupRequest {
+        public static final int MAX_LIMIT = 2048;
+        /** The default page size. */
+        public static final int MAX_SMALL_LIMIT = 1000;
+
+        /** A {@link Slice} whose items are still encoded. */
+        public record Result(EncodedList.Chunk items, byte @Nullable [] nextPosition) {
+            public static Result decode(Bytes payload) {
+                ByteReader reader = payload.openReader();
+                return new Result(EncodedList.Chunk.decode(reader), reader.readBoolean() ? reader.readBytes() : null);
+            }
+        }
+
+        /** What is listed. BAN_CHANGES and the ALL kinds cover the whole shard and ignore label. */
+        public enum Kind {
+            MEMBERS,
+            BANNED_MEMBERS,
+            COMPONENT_EDGES,
+            BAN_CHANGES,
+            ALL_EDGES,
+            ALL_NODES,
+            /** The totals that a {@code SummaryReference} names, or no item. */
+            SUMMARY,
+            /** The nodes of the whole shard that have no edge and no ban change. */
+            BARE_NODES,
+            /** The {@link SalvagedWrites} of a suspended shard, from its leader. version is 0, and limit is ignored. */
+            SALVAGE
+        }
+
+        public boolean listsMembers() {
+            return kind == Kind.MEMBERS || kind == Kind.BANNED_MEMBERS;
+        }
+
+        static Scan decode(ByteReader reader) {
+            return new Scan(
+                    Kind.values()[reader.readVarintBelow(Kind.values().length)],
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readBytes(),
+                    reader.readVarintBelow(MAX_LIMIT) + 1);
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(kind.ordinal()).writeVarint(label).writeVarint(version);
+            writer.writeBytes(position).writeVarint(limit - 1);
+        }
+
+        /** If the items of slice are already encoded, they must be one chunk. */
+        public static <T> Bytes encodeSlice(Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {
+            byte[] nextPosition = slice.nextPosition();
+            EncodedList.Chunk items =
+                    EncodedList.toChunks(slice.items(), encoder).getFirst();
+            var writer = new ByteWriter(64 + items.length());
+            items.encode(writer);
+            writer.writeBoolean(nextPosition != null);
+            return Bytes.wrap(nextPosition == null ? writer : writer.writeBytes(nextPosition));
+        }
+
+        public static <T> Slice<T> decodeSlice(Bytes payload, Function<ByteReader, T> decoder) {
+            Result result = Result.decode(payload);
+            return new Slice<>(new EncodedList<>(List.of(result.items()), decoder), result.nextPosition());
+        }
+    }
+
+    /** For the root's leader. The response has the {@code RestoreState} after the step. */
+    record ChangeRestore(RestoreStep step) implements GroupRequest {
+        static ChangeRestore decode(ByteReader reader) {
+            return new ChangeRestore(RestoreCodec.decodeStep(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            RestoreCodec.encodeStep(step, writer);
+        }
+    }
+
+    /** A request about bulk loads, audits and the like, for the root's leader. */
+    record ManageOperations(OperationRequest request) implements GroupRequest {
+        static ManageOperations decode(ByteReader reader) {
+            return new ManageOperations(OperationRequest.Codec.decode(reader, OperationRequest.class));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            OperationRequest.Codec.encode(request, writer);
+        }
+    }
+
+    /** A change to the servers, for the root's leader. The response has the placement's epoch. */
+    record ChangePlacement(PlacementChange change) implements GroupRequest {
+        static ChangePlacement decode(ByteReader reader) {
+            return new ChangePlacement(
+                    reader.readBoolean()
+                            ? new PlacementChange.AddServer(Placement.decodeServer(reader))
+                            : new PlacementChange.RemoveServer(reader.readVarint32()));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            switch (change) {
+                case PlacementChange.AddServer add -> Placement.encodeServer(add.server(), writer.writeBoolean(true));
+                case PlacementChange.RemoveServer remove ->
+                    writer.writeBoolean(false).writeVarint(remove.serverId());
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.merge.StitcherSwitch;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.operation.LoadReceipts;
+import io.stitchgraph.protocol.operation.OperationResult;
+import java.util.List;
+import java.util.Map;
+
+/** The calls that stage a bulk load's edges and labels and switch to them. Each goes to a group's leader. */
+public sealed interface StageRequest extends GroupRequest {
+    /** What a stage entry of a shard's log holds. Applying one twice changes nothing. */
+    sealed interface ShardRecord extends StageRequest {
+        default int getPayloadBytes() {
+            return 0;
+        }
+    }
+
+    /** A call for the root's leader, or what it logs. */
+    sealed interface ForRoot extends StageRequest {}
+
+    /**
+     * Adds encoded edges to a load. The response's payload is their {@link LoadReceipts}, empty if the load is sealed.
+     *
+     * @param receiptId set by the leader that logs it
+     */
+    record AppendEdges(long operationId, long receiptId, Bytes edges) implements ShardRecord {
+        static AppendEdges decode(ByteReader reader) {
+            return new AppendEdges(reader.readVarint(), reader.readVarint(), Bytes.decode(reader));
+        }
+
+        @Override
+        public int getPayloadBytes() {
+            return edges.length();
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            edges.encode(writer.writeVarint(operationId).writeVarint(receiptId));
+        }
+    }
+
+    /** Ends the edges of a load. The response's value is 1, or 0 if they are dropped or do not include receipts. */
+    record SealEdges(long operationId, long recoveryRevision, LoadReceipts receipts) implements ShardRecord {
+        static SealEdges decode(ByteReader reader) {
+            return new SealEdges(reader.readVarint(), reader.readVarint(), LoadReceipts.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            receipts.encode(writer.writeVarint(operationId).writeVarint(recoveryRevision));
+        }
+    }
+
+    /** Adds those of chunks that continue a stage. The response's value is the stage's number of chunks. */
+    record AppendChunks(long stageId, int firstIndex, List<byte[]> chunks) implements ShardRecord {
+        static AppendChunks decode(ByteReader reader) {
+            return new AppendChunks(reader.readVarint(), reader.readVarint32(), reader.readList(ByteReader::readBytes));
+        }
+
+        @Override
+        public int getPayloadBytes() {
+            return chunks.stream().mapToInt(chunk -> chunk.length).sum();
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(stageId)
+                    .writeVarint(firstIndex)
+                    .writeList(chunks, (chunk, out) -> out.writeBytes(chunk));
+        }
+    }
+
+    /** Logged by the leader after an activation: the load's edges get version, and the stage's chunks stay for good. */
+    record CommitLoad(long operationId, long stageId, long version) implements ShardRecord {
+        static CommitLoad decode(ByteReader reader) {
+            return new CommitLoad(reader.readVarint(), reader.readVarint(), reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(operationId).writeVarint(stageId).writeVarint(version);
+        }
+    }
+
+    /** Logged by the leader for a load that has failed in the table of operations with revision. */
+    record DropEdges(long operationId, long revision) implements ShardRecord {
+        static DropEdges decode(ByteReader reader) {
+            return new DropEdges(reader.readVarint(), reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(operationId).writeVarint(revision);
+        }
+    }
+
+    /** Logged by the leader for a stage that will never be activated. */
+    record DropChunks(long stageId) implements ShardRecord {
+        static DropChunks decode(ByteReader reader) {
+            return new DropChunks(reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(stageId);
+        }
+    }
+
+    /** Asks which replicas have chunkCount chunks in their label index. The response's value is a {@link Coverage}. */
+    record CheckChunks(long stageId, int chunkCount) implements StageRequest {
+        /** ALL covers the replicas that the leader has heard from recently, which are a majority. */
+        public enum Coverage {
+            MINORITY,
+            MAJORITY,
+            ALL
+        }
+
+        static CheckChunks decode(ByteReader reader) {
+            return new CheckChunks(reader.readVarint(), reader.readVarint32());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(stageId).writeVarint(chunkCount);
+        }
+    }
+
+    /** Opens the stage of an attempt. The response has its id, and each shard's first reserved sequence number. */
+    record Reserve(long operationId, int attempt, long recoveryRevision, int[] labelCounts) implements ForRoot {
+        static Reserve decode(ByteReader reader) {
+            return new Reserve(
+                    reader.readVarint(), reader.readVarint32(), reader.readVarint(), Labels.decodeSequences(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            Labels.encodeSequences(
+                    labelCounts,
+                    writer.writeVarint(operationId).writeVarint(attempt).writeVarint(recoveryRevision));
+        }
+    }
+
+    /** Holds back reports for up to timeoutMillis. The response has the version, and the labels of the ranking. */
+    record Pause(long stageId, int timeoutMillis) implements ForRoot {
+        static Pause decode(ByteReader reader) {
+            return new Pause(reader.readVarint(), reader.readVarint32());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(stageId).writeVarint(timeoutMillis);
+        }
+    }
+
+    /** Ends a pause. */
+    record Resume(long stageId) implements ForRoot {
+        static Resume decode(ByteReader reader) {
+            return new Resume(reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(stageId);
+        }
+    }
+
+    /**
+     * Ends a pause, and activates the stage and completes its operation if version is still the newest. The response's
+     * value is the new version, or {@link #MOVED}.
+     *
+     * @param resultCounts the counts of the operation's result
+     */
+    record Switch(long stageId, long version, int[] chunkCounts, StitcherSwitch changes, Map<String, Long> resultCounts)
+            implements ForRoot {
+        public static final long MOVED = 0;
+
+        static Switch decode(ByteReader reader) {
+            return new Switch(
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    Labels.decodeSequences(reader),
+                    StitcherSwitch.decode(reader),
+                    OperationResult.decode(reader).counts());
+        }
+
+        public OperationResult createResult() {
+            return new OperationResult(version + 1, resultCounts, List.of());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            Labels.encodeSequences(chunkCounts, writer.writeVarint(stageId).writeVarint(version));
+            changes.encode(writer);
+            createResult().encode(writer);
+        }
+    }
+
+    /** Logged by the root's leader. It drops the open stage if its attempt has ended. */
+    record DropStage() implements ForRoot {
+        @Override
+        public void encode(ByteWriter writer) {}
+    }
+}

@@ -1,0 +1,143 @@
+package io.stitchgraph.protocol.root.commit;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.TimedStep;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.EntryPipeline;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.MessageCodec;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.root.state.RootState;
+import io.stitchgraph.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Batches the commands of the root's leader into log entries, for one term. The {@link EntryPipeline} paces entries, so
+ * the batch size follows the load. Full entries bypass it, so in a burst replication overlaps stitching. Owned by the
+ * event loop.
+ */
+final class RootAppender {
+    /** About 2,500 pairs, which take less than a millisecond to stitch. */
+    private static final int TARGET_ENTRY_BYTES = 128 << 10;
+    /** Entries grow up to this size while all are in flight, because each version costs an update for each shard. */
+    private static final int MAX_ENTRY_BYTES = 512 << 10;
+
+    private static final int COMMAND_OVERHEAD_BYTES = 32;
+    private static final long APPEND_RETRY_NANOS = 2 * MILLISECOND;
+
+    private final ServerContext context;
+    private final Replica replica;
+    private final long term;
+    private final EntryPipeline pipeline;
+    private final CoalescingTask appendTask;
+    private final ArrayDeque<RootCommand> queue = new ArrayDeque<>();
+    private final ByteWriter entryBuffer = new ByteWriter();
+    /** The reports in flight, with their calls. Only this leader answers those, so they are not logged. */
+    private final ArrayDeque<RootCommand.Report> appendedReports = new ArrayDeque<>();
+
+    private long queuedBytes;
+    private long lastAppendNanos;
+
+    RootAppender(ServerContext context, Replica replica) {
+        this.context = context;
+        this.replica = replica;
+        term = replica.getTerm();
+        pipeline = new EntryPipeline(context, TimedStep.ROOT_COMMIT);
+        appendTask = new CoalescingTask(context, this::appendEntry);
+        lastAppendNanos = context.getNanoTime();
+    }
+
+    void close() {
+        appendTask.close();
+    }
+
+    boolean isQueueFull() {
+        return queuedBytes >= context.getMaxQueueBytes();
+    }
+
+    void enqueueCommand(RootCommand command) {
+        queue.addLast(command);
+        queuedBytes += estimateByteCount(command);
+        appendTask.runSoon();
+    }
+
+    /** Called for each entry that this appender appended. */
+    void handleApplied() {
+        pipeline.recordCommit();
+        appendTask.runSoon();
+    }
+
+    /** Returns the calls of the oldest report in flight, which decision must concern. */
+    List<RootCommand.CallId> takeCalls(RootState.Decision decision) {
+        RootCommand.Report report = appendedReports.removeFirst();
+        if (report.shardId() != decision.report().shardId()
+                || report.toIndex() != decision.report().toIndex()) {
+            throw new IllegalStateException("shardId=%d has %s, expected the outcome of shardId=%d toIndex=%d"
+                    .formatted(decision.report().shardId(), decision.assignment(), report.shardId(), report.toIndex()));
+        }
+        return report.calls();
+    }
+
+    private static int estimateByteCount(RootCommand command) {
+        return COMMAND_OVERHEAD_BYTES
+                + (command instanceof RootCommand.Report report
+                        ? report.changes().length()
+                        : 0);
+    }
+
+    private void appendEntry() {
+        boolean hasCapacity = queuedBytes >= TARGET_ENTRY_BYTES
+                ? pipeline.getEntryCount() < RootState.MAX_ENTRIES_IN_FLIGHT
+                : pipeline.hasCapacity();
+        // The queue is only valid in this term, and the notice of a newer term may still be on its way.
+        if (!hasCapacity || queue.isEmpty() || replica.getTerm() != term) {
+            return;
+        }
+        // Each version sends every server a frame.
+        long remainingNanos = lastAppendNanos + context.getTimeouts().batchNanos() - context.getNanoTime();
+        if (remainingNanos > 0 && queuedBytes < TARGET_ENTRY_BYTES) {
+            appendTask.runWithin(remainingNanos);
+            return;
+        }
+        if (!replica.canAppendEntry()) {
+            appendTask.runWithin(APPEND_RETRY_NANOS);
+            return;
+        }
+        entryBuffer.truncate(0);
+        entryBuffer.writeByte(RootState.ENTRY_FORMAT_VERSION);
+        int commandCount = 0;
+        for (RootCommand command : queue) {
+            if (commandCount > 0
+                    && (command instanceof RootCommand.ChangeStage
+                            || queue.getFirst() instanceof RootCommand.ChangeStage)) {
+                break;
+            }
+            MessageCodec.encode(
+                    command instanceof RootCommand.Report report ? report.withoutCalls() : command, entryBuffer);
+            commandCount++;
+            // A step of a restore and its gap must share an entry.
+            if (entryBuffer.getLength() >= MAX_ENTRY_BYTES && !(command instanceof RootCommand.SetRestore)) {
+                break;
+            }
+        }
+        if (replica.appendEntry(entryBuffer.toByteArray()) == Replica.NOT_APPENDED) {
+            appendTask.runWithin(APPEND_RETRY_NANOS);
+            return;
+        }
+        pipeline.recordAppend();
+        lastAppendNanos = context.getNanoTime();
+        for (int index = 0; index < commandCount; index++) {
+            RootCommand command = queue.removeFirst();
+            queuedBytes -= estimateByteCount(command);
+            if (command instanceof RootCommand.Report report) {
+                appendedReports.addLast(report);
+            }
+        }
+        if (!queue.isEmpty()) {
+            appendTask.runSoon();
+        }
+    }
+}

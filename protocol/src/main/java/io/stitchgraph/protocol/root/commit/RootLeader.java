@@ -1,0 +1,209 @@
+package io.stitchgraph.protocol.root.commit;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.core.merge.RankingScan;
+import io.stitchgraph.core.merge.Stitcher;
+import io.stitchgraph.protocol.api.RestoreStep;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.Publisher;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.coordinator.OperationLeader;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.message.VersionAssignment;
+import io.stitchgraph.protocol.metadata.ClusterMetadata;
+import io.stitchgraph.protocol.operation.OperationRequest;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.root.state.RootState;
+import io.stitchgraph.protocol.root.state.ShardBacklog;
+import io.stitchgraph.replication.Replica;
+import java.util.List;
+
+/**
+ * The root's leader for one term. It passes the reports that continue each shard's cut to the {@link RootAppender}. After
+ * an entry is applied, it publishes the version and then answers the gateways. Owned by the event loop.
+ */
+public final class RootLeader {
+    private static final long MAINTENANCE_NANOS = 500 * MILLISECOND;
+
+    private final ServerContext context;
+    private final Replica replica;
+    private final RootState state;
+    private final Publisher publisher;
+    private final RootAppender appender;
+    private final VersionPublisher versions;
+    private final PlacementChanger placements;
+    private final OverviewPublisher overviews;
+    private final RestoreCoordinator restores;
+    private final StageCoordinator stages;
+    private final OperationLeader operations;
+    private final long term;
+    private final CoalescingTask maintenance;
+
+    /** The cuts as they will be once every queued command has been applied. */
+    private final long[] queuedCutIndexes;
+
+    public RootLeader(ServerContext context, Replica replica, RootState state, Publisher publisher) {
+        this.context = context;
+        this.replica = replica;
+        this.state = state;
+        this.publisher = publisher;
+        overviews = new OverviewPublisher(context, publisher);
+        term = replica.getTerm();
+        appender = new RootAppender(context, replica);
+        versions = new VersionPublisher(context, state, publisher, term);
+        placements = new PlacementChanger(context, state, appender);
+        restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
+        stages = new StageCoordinator(context, state, appender::enqueueCommand);
+        operations = new OperationLeader(
+                context, state::getOperations, change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
+        maintenance = new CoalescingTask(context, this::runMaintenance);
+        queuedCutIndexes = state.getBacklogs().stream()
+                .mapToLong(ShardBacklog::getCutIndex)
+                .toArray();
+        versions.announceLeadership();
+        if (state.getMetadata().idEpochs().isEmpty()) {
+            enqueueCommand(new RootCommand.StartIdEpochs(
+                    context.platform().random().nextLong() & ClusterMetadata.IdEpoch.TAG_MASK));
+        }
+        maintenance.runSoon();
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public void close() {
+        appender.close();
+        stages.close();
+        maintenance.close();
+    }
+
+    public void sendHeartbeat(int serverId) {
+        versions.sendHeartbeat(serverId);
+    }
+
+    public void enqueueCommand(RootCommand command) {
+        if (command instanceof RootCommand.FenceShard) {
+            // No report of a fenced term may follow the fence.
+            stages.endPause();
+        }
+        appender.enqueueCommand(command);
+    }
+
+    public PlacementChanger getPlacementChanger() {
+        return placements;
+    }
+
+    public void handleReport(RootCommand.Report report) {
+        if (report.fromIndex() == queuedCutIndexes[report.shardId()] && !appender.isQueueFull()) {
+            queuedCutIndexes[report.shardId()] = report.toIndex();
+            stages.enqueueReport(report);
+            return;
+        }
+        // The shard's leader is new, or has missed a version update.
+        ShardBacklog backlog = state.getBacklog(report.shardId());
+        List<VersionAssignment> assignments = backlog.listAssignmentsAfter(report.fromIndex());
+        if (!assignments.isEmpty()) {
+            context.send(
+                    report.leaderId(),
+                    backlog.createUpdate(state.getVersion(), backlog.getCutIndex(), List.of(), assignments));
+        }
+    }
+
+    public void handleProgress(RootCommand.ShardProgress progress) {
+        if (appender.isQueueFull()) {
+            return;
+        }
+        // A logged retainedVersion proves to an audit that this log had committed that version.
+        if (progress.retainedVersion() <= state.getVersion()
+                && state.getBacklog(progress.shardId())
+                        .canTrim(progress.retainedVersion(), progress.loggedCutIndex())) {
+            enqueueCommand(progress);
+        }
+        if (!overviews.isFromDeposedLeader(progress)) {
+            boolean isNewLeader = overviews.recordLeader(progress);
+            placements.finishMove(progress.shardId(), progress.settledVoters(), progress.placementEpoch());
+            if (isNewLeader) {
+                // An overview goes to every server, so under contention many elections share one.
+                maintenance.runWithin(Math.max(
+                        5 * MILLISECOND,
+                        overviews.getLeadersChangedNanos()
+                                + context.getTimeouts().getExtraTimeoutNanos()
+                                - context.getNanoTime()));
+            }
+        }
+    }
+
+    public void handleRankingResult(RankingScan.Result result) {
+        if (result.version() <= state.getVersion()) {
+            state.readStitcher(stitcher -> stitcher.addRankingResult(result), isComplete -> {
+                if (isComplete) {
+                    maintenance.runSoon();
+                }
+            });
+        }
+    }
+
+    public void changeRestore(Caller caller, RestoreStep step) {
+        restores.handleStep(caller, step);
+    }
+
+    public void manageOperations(Caller caller, OperationRequest request) {
+        operations.handleCall(caller, request);
+    }
+
+    public void changeStage(Caller caller, StageRequest.ForRoot call) {
+        stages.handleCall(caller, call);
+    }
+
+    /** Follows {@link #handleApplied} for an entry with a step of a stage. */
+    public void handleStageApplied(StageRequest.ForRoot step) {
+        state.readStitcher(Stitcher::listRankedLabels, rankedLabels -> stages.handleApplied(step, rankedLabels));
+        if (step instanceof StageRequest.Switch) {
+            maintenance.runSoon();
+        }
+    }
+
+    /** Called for each entry that this leader appended. */
+    public void handleApplied(RootState.Changes changes) {
+        appender.handleApplied();
+        versions.publishChanges(changes);
+        for (RootState.Decision decision : changes.decisions()) {
+            for (RootCommand.CallId call : appender.takeCalls(decision)) {
+                publisher.sendAnswer(
+                        call.serverId(),
+                        CallResponse.createForAssignment(call.callId(), decision.assignment(), state.getVersion()));
+            }
+        }
+        restores.answerAppliedSteps();
+        placements.answerAppliedChanges();
+        if (operations.handleApplied(changes.operationChangeCount())) {
+            maintenance.runSoon();
+        }
+    }
+
+    private void runMaintenance() {
+        publisher.removeLapsedSubscribers();
+        state.readStitcher(OverviewPublisher.Totals::new, totals -> {
+            if (replica.getTerm() == term) {
+                overviews.publishOverview(totals, state.getOperations().revision());
+            }
+        });
+        state.readStitcher(Stitcher::requestRankingScans, overviews::sendRankingRequests);
+        if (replica.hasReachedTargetVoters()) {
+            placements.finishMove(
+                    Placement.ROOT,
+                    replica.getVoters(),
+                    context.view().getPlacement().epoch());
+        }
+        placements.adoptNewerPlacement();
+        placements.notifyMoveTargets();
+        stages.dropDeadStage();
+        operations.superviseOperations();
+        maintenance.runAligned(MAINTENANCE_NANOS);
+    }
+}

@@ -1,0 +1,106 @@
+package io.stitchgraph.protocol.root.commit;
+
+import io.stitchgraph.core.delta.ChangeDigest;
+import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.cluster.Publisher;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.metadata.VersionGap;
+import io.stitchgraph.protocol.root.state.RootState;
+import io.stitchgraph.storage.history.DeltaBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Sends the versions and the metadata of the root's leader to its subscribers, for one term. Owned by the event loop. */
+final class VersionPublisher {
+    /** A version with more deltas is part of a burst, in which a digest for every server would fill the leader's link. */
+    private static final int MAX_DIGESTED_BYTES = 64 << 10;
+
+    private final ServerContext context;
+    private final RootState state;
+    private final Publisher publisher;
+    private final long term;
+    private StreamMessage.Metadata publishedMetadata = StreamMessage.Metadata.UNKNOWN;
+
+    VersionPublisher(ServerContext context, RootState state, Publisher publisher, long term) {
+        this.context = context;
+        this.state = state;
+        this.publisher = publisher;
+        this.term = term;
+    }
+
+    void announceLeadership() {
+        publisher.removeLapsedSubscribers();
+        publishMetadata();
+        publisher.publishVersionUpdate(createHeartbeat(), this::createPosition);
+        publisher.announceLeader(createHeartbeat());
+    }
+
+    void sendHeartbeat(int serverId) {
+        publisher.sendVersionUpdate(serverId, createHeartbeat(), this::createPosition);
+    }
+
+    void publishChanges(RootState.Changes changes) {
+        publishMetadata();
+        if (state.getVersion() > changes.previousVersion()
+                || !changes.shardUpdates().isEmpty()) {
+            publisher.publishVersionUpdate(createVersionUpdate(changes), shardId -> {
+                ShardUpdate update = changes.shardUpdates().get(shardId);
+                return update == null ? createPosition(shardId) : update;
+            });
+        }
+    }
+
+    /** Sends the metadata after each change, and again long before the copies stop covering the current version. */
+    private void publishMetadata() {
+        long version = state.getVersion();
+        if (!state.getMetadata().idEpochs().isEmpty()
+                && (!publishedMetadata.coversVersion(version + VersionGap.MIN_DISTANCE / 2)
+                        || !Objects.equals(
+                                publishedMetadata.content().restore(),
+                                state.getMetadata().restore()))) {
+            publishedMetadata = new StreamMessage.Metadata(version, state.getMetadata());
+            context.send(context.serverId(), publishedMetadata);
+            publisher.publishMessage(publishedMetadata);
+        }
+    }
+
+    private StreamMessage.VersionUpdate createHeartbeat() {
+        return new StreamMessage.VersionUpdate(
+                context.serverId(), term, state.getVersion(), state.getVersion(), List.of(), Bytes.EMPTY, List.of());
+    }
+
+    private StreamMessage.VersionUpdate createVersionUpdate(RootState.Changes changes) {
+        List<byte[]> shardDeltas = new ArrayList<>();
+        long deltaBytes = 0;
+        boolean isActivation = false;
+        for (ShardUpdate update : changes.shardUpdates().values()) {
+            for (DeltaBlock block : update.blocks()) {
+                shardDeltas.add(block.deltas());
+                deltaBytes += block.deltas().length;
+                isActivation |=
+                        StageDelta.decodeIfPresent(new ByteReader(block.deltas())) instanceof StageDelta.Activate;
+            }
+        }
+        // The root does not know what an activation changes.
+        Bytes digest = isActivation || deltaBytes > MAX_DIGESTED_BYTES
+                ? Bytes.EMPTY
+                : Bytes.wrap(ChangeDigest.encode(shardDeltas, context.partitioner()));
+        return new StreamMessage.VersionUpdate(
+                context.serverId(),
+                term,
+                changes.previousVersion(),
+                state.getVersion(),
+                changes.heavyUpdates(),
+                digest,
+                List.of());
+    }
+
+    private ShardUpdate createPosition(int shardId) {
+        return state.getBacklog(shardId).createPosition(state.getVersion());
+    }
+}

@@ -1,0 +1,160 @@
+package io.stitchgraph.protocol.root.state;
+
+import io.stitchgraph.core.merge.StitchResult;
+import io.stitchgraph.core.merge.Stitcher;
+import io.stitchgraph.core.merge.VersionBuffer;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.message.VersionAssignment;
+import io.stitchgraph.protocol.metadata.VersionGap;
+import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of applying a log entry that may run off the event loop: it judges the reports and stitches those that it
+ * accepts. It has its own copy of the cuts, the version and the operations, which may be ahead of the {@link RootState}. One thread at
+ * a time may use it.
+ */
+final class EntryStitcher {
+    /** assignments has an element for each command: null unless it is a report that continues its shard's cut. stageEffects replaces the effects in the buffer. mismatch describes the first command so far that was logged for another state. */
+    record Result(
+            List<@Nullable VersionAssignment> assignments,
+            List<RootCommand.MetadataCommand> metadataCommands,
+            long version,
+            int[] labelSequences,
+            long windowBytes,
+            OperationTable operations,
+            RootStage stage,
+            @Nullable StitchResult stageEffects,
+            @Nullable String mismatch) {}
+
+    private final Stitcher stitcher;
+    private final long[] cutIndexes;
+    private long version;
+    private OperationTable operations;
+    private RootStage stage;
+    private boolean hasAcceptedReport;
+    private @Nullable String mismatch;
+
+    EntryStitcher(
+            Stitcher stitcher, List<ShardBacklog> backlogs, long version, OperationTable operations, RootStage stage) {
+        this.stage = stage;
+        this.operations = operations;
+        this.stitcher = stitcher;
+        this.version = version;
+        cutIndexes = backlogs.stream().mapToLong(ShardBacklog::getCutIndex).toArray();
+    }
+
+    /** Decodes every report, on the assumption that all will be assigned. Needs no state, so it may run ahead. */
+    static void decodeReports(List<RootCommand> commands, VersionBuffer buffer) {
+        List<ByteReader> changes = new ArrayList<>(commands.size());
+        for (RootCommand command : commands) {
+            if (command instanceof RootCommand.Report report) {
+                changes.add(report.changes().openReader());
+            }
+        }
+        buffer.decodeChanges(changes);
+    }
+
+    /** One assigned report makes a version. buffer must have the result of {@link #decodeReports} for commands. */
+    Result stitchCommands(List<RootCommand> commands, VersionBuffer buffer) {
+        List<@Nullable VersionAssignment> assignments = new ArrayList<>(commands.size());
+        List<RootCommand> assignedReports = new ArrayList<>(commands.size());
+        List<RootCommand.MetadataCommand> metadataCommands = resolveMetadataCommands(commands);
+        int reportCount = 0;
+        StitchResult stageEffects = null;
+        for (RootCommand command : commands) {
+            VersionAssignment assignment = null;
+            if (command instanceof RootCommand.Report report) {
+                reportCount++;
+                assignment = computeAssignment(report);
+                if (assignment != null && assignment.version() != VersionAssignment.EXPIRED) {
+                    assignedReports.add(report);
+                }
+            } else if (command instanceof RootCommand.ChangeOperation(OperationChange change)) {
+                operations = operations.applyChange(change, version);
+            } else if (command instanceof RootCommand.ChangeStage(StageRequest.ForRoot step)) {
+                stageEffects = applyStageStep(step);
+            }
+            assignments.add(assignment);
+        }
+        if (!assignedReports.isEmpty()) {
+            if (assignedReports.size() < reportCount) {
+                decodeReports(assignedReports, buffer);
+            }
+            boolean isReleasedEntry = ((RootCommand.Report) assignedReports.getFirst()).leaderTerm() == 0;
+            stitcher.stitchVersion(++version, buffer, /* rotatesSummaries= */ !isReleasedEntry);
+        }
+        return new Result(
+                assignments,
+                metadataCommands,
+                version,
+                stitcher.copyLabelSequences(),
+                stitcher.getWindowBytes(),
+                operations,
+                stage,
+                stageEffects,
+                mismatch);
+    }
+
+    private @Nullable StitchResult applyStageStep(StageRequest.ForRoot step) {
+        RootStage.Change change = stage.applyCommand(step, version, operations, stitcher);
+        if (change == null) {
+            return null;
+        }
+        version++;
+        stage = change.stage();
+        operations = change.operations();
+        return change.effects();
+    }
+
+    /** Advances the version past each gap and each step of a restore. */
+    private List<RootCommand.MetadataCommand> resolveMetadataCommands(List<RootCommand> commands) {
+        List<RootCommand.MetadataCommand> resolved = new ArrayList<>();
+        for (RootCommand command : commands) {
+            if (command instanceof RootCommand.SkipVersions(VersionGap request)) {
+                VersionGap gap = request.resolveAt(version);
+                if (mismatch == null
+                        && request.lastReadableVersion() > version
+                        && request.lastReadableVersion() != VersionGap.NOTHING_LOST) {
+                    mismatch = request + " does not continue version=" + version;
+                }
+                version = gap.nextVersion();
+                // A gap follows a step of a restore, or else a recovery.
+                if (resolved.isEmpty() || !(resolved.getLast() instanceof RootCommand.SetRestore)) {
+                    operations = operations.applyRecovery(gap.lastReadableVersion(), version);
+                }
+                resolved.add(new RootCommand.SkipVersions(gap));
+            } else if (command instanceof RootCommand.MetadataCommand other) {
+                version += other instanceof RootCommand.SetRestore ? 1 : 0;
+                resolved.add(other);
+            }
+        }
+        return resolved;
+    }
+
+    private @Nullable VersionAssignment computeAssignment(RootCommand.Report report) {
+        long cutIndex = cutIndexes[report.shardId()];
+        if (report.fromIndex() != cutIndex) {
+            // A leader logs only reports that continue its cuts. A duplicate is harmless once the state has matched the
+            // log.
+            if (mismatch == null && (report.fromIndex() > cutIndex || !hasAcceptedReport)) {
+                mismatch = "the report of shardId=%d with fromIndex=%d does not continue cutIndex=%d"
+                        .formatted(report.shardId(), report.fromIndex(), cutIndex);
+            }
+            return null;
+        }
+        hasAcceptedReport = true;
+        cutIndexes[report.shardId()] = report.toIndex();
+        boolean isExpired = report.resolvedVersion() < stitcher.getWindowFloor();
+        return new VersionAssignment(
+                report.fromIndex(),
+                report.toIndex(),
+                report.term(),
+                isExpired ? VersionAssignment.EXPIRED : version + 1);
+    }
+}

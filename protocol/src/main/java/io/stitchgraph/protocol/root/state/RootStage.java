@@ -1,0 +1,108 @@
+package io.stitchgraph.protocol.root.state;
+
+import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.ShardDeltas;
+import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.core.label.LabelStage;
+import io.stitchgraph.core.merge.StitchResult;
+import io.stitchgraph.core.merge.Stitcher;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's newest label stage, as part of its replicated state. Immutable.
+ *
+ * @param stageId the version that reserved its labels
+ * @param switchVersion the version that activated it, or 0
+ */
+public record RootStage(long stageId, long operationId, int attempt, int[] firstSequences, long switchVersion) {
+    /** Before the first stage, and after a drop. */
+    static final RootStage NONE = new RootStage(LabelStage.NO_STAGE, 0, 0, new int[0], 0);
+
+    /** The state after a command that made a version, and that version's effects. */
+    record Change(RootStage stage, OperationTable operations, StitchResult effects) {}
+
+    static RootStage decode(ByteReader reader) {
+        return new RootStage(
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readVarint32(),
+                Labels.decodeSequences(reader),
+                reader.readVarint());
+    }
+
+    void encode(ByteWriter writer) {
+        Labels.encodeSequences(
+                firstSequences,
+                writer.writeVarint(stageId).writeVarint(operationId).writeVarint(attempt));
+        writer.writeVarint(switchVersion);
+    }
+
+    public boolean isOpen() {
+        return stageId != LabelStage.NO_STAGE && switchVersion == 0;
+    }
+
+    /** Returns true if the stage may still be activated. */
+    public boolean isAlive(OperationTable operations) {
+        return isOpen() && operations.isCurrent(operationId, attempt);
+    }
+
+    /** Applies command as the version after version, or returns null if it has no effect. */
+    @Nullable
+    Change applyCommand(StageRequest.ForRoot command, long version, OperationTable operations, Stitcher stitcher) {
+        return switch (command) {
+            case StageRequest.Reserve reserve
+            when !isAlive(operations)
+                    && operations.isCurrent(reserve.operationId(), reserve.attempt(), reserve.recoveryRevision())
+                    && stitcher.canReserveLabels(reserve.labelCounts()) -> {
+                int[] sequences = Arrays.stream(stitcher.copyLabelSequences())
+                        .map(last -> last + 1)
+                        .toArray();
+                stitcher.reserveLabels(version + 1, reserve.labelCounts());
+                yield new Change(
+                        new RootStage(version + 1, reserve.operationId(), reserve.attempt(), sequences, 0),
+                        operations,
+                        createEffects(
+                                sequences.length,
+                                shardId -> new StageDelta.Reserve(sequences[shardId], reserve.labelCounts()[shardId]),
+                                List.of()));
+            }
+            case StageRequest.Switch request
+            when request.stageId() == stageId && request.version() == version && isAlive(operations) ->
+                new Change(
+                        new RootStage(stageId, operationId, attempt, firstSequences, version + 1),
+                        operations.applyChange(
+                                new OperationChange.Complete(operationId, attempt, request.createResult()),
+                                version + 1),
+                        createEffects(
+                                firstSequences.length,
+                                shardId ->
+                                        new StageDelta.Activate(stageId, operationId, request.chunkCounts()[shardId]),
+                                stitcher.applySwitch(version + 1, request.changes())));
+            case StageRequest.DropStage _
+            when isOpen() && !isAlive(operations) ->
+                new Change(
+                        NONE, operations, createEffects(firstSequences.length, _ -> new StageDelta.Drop(), List.of()));
+            default -> null;
+        };
+    }
+
+    private static StitchResult createEffects(
+            int shardCount, IntFunction<StageDelta> deltas, List<HeavyUpdate> heavyUpdates) {
+        return new StitchResult(
+                IntStream.range(0, shardCount)
+                        .mapToObj(shardId ->
+                                new ShardDeltas(shardId, deltas.apply(shardId).encodeDeltas()))
+                        .toList(),
+                heavyUpdates);
+    }
+}

@@ -1,0 +1,199 @@
+package io.stitchgraph.protocol.shard.ban;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.core.BareNode;
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.SourceExport;
+import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.protocol.metadata.VersionGap;
+import io.stitchgraph.storage.edge.EdgeStore;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last ban request and the last unban request of each key of one shard, on disk. They are the records of an {@link
+ * EdgeStore} of their own, so a checkpoint writes only the new ones. A record is an edge from the key to the requested
+ * state. The store keeps each edge's lowest version, so versions are stored in descending order. The target
+ * of an export's state also has its {@link SourceExport}, so it overwrites neither a user's request nor another export's.
+ *
+ * <p>A request that a client may send twice also leaves a <i>receipt</i> for each key: a decision under a key that no node
+ * has. A write of nodes leaves a record that is no decision, so a salvage has those nodes without the labels.
+ * A request that takes effect only after a gap in the versions also leaves a record with its loggedVersion.
+ * Owned by the event loop.
+ */
+public final class BanDecisionStore {
+    private static final byte[] BAN = {'b'};
+    private static final byte[] UNBAN = {'u'};
+    private static final byte[] NEW_NODE = {'n'};
+    private static final byte LOGGED_VERSION = 'l';
+    private static final byte[] TYPE = {'d'};
+    private static final byte[] START = {};
+
+    /** No UTF-8 has this byte. */
+    private static final byte RECEIPT_PREFIX = (byte) 0xFF;
+
+    private final EdgeStore records;
+
+    public BanDecisionStore(EdgeStore records) {
+        this.records = records;
+    }
+
+    public static byte[] createReceiptKey(long requestHash, byte[] key) {
+        return ByteBuffer.allocate(1 + 2 * Long.BYTES)
+                .put(RECEIPT_PREFIX)
+                .putLong(requestHash)
+                .putLong(Hashing.komihash5_0().hashBytesToLong(key))
+                .array();
+    }
+
+    public void addDecisions(WriteBatch.BanWrite write, boolean banned, long version) {
+        byte[] state = banned ? BAN : UNBAN;
+        SourceExport export = write.export();
+        addRecords(
+                write.keys(),
+                index -> export == null
+                        ? state
+                        : export.selectKeys(IntStream.of(index))
+                                .encode(new ByteWriter().writeByte(state[0]))
+                                .toByteArray(),
+                version);
+        if (write.loggedVersion() > 0 && version - write.loggedVersion() >= VersionGap.MIN_DISTANCE) {
+            byte[] target = new ByteWriter()
+                    .writeByte(LOGGED_VERSION)
+                    .writeVarint(write.loggedVersion())
+                    .toByteArray();
+            addRecords(write.keys(), _ -> target, version);
+        }
+    }
+
+    public void addNewNodes(List<byte[]> keys, long version) {
+        if (!keys.isEmpty()) {
+            addRecords(keys, _ -> NEW_NODE, version);
+        }
+    }
+
+    private void addRecords(List<byte[]> keys, IntFunction<byte[]> toTarget, long version) {
+        var writer = new ByteWriter();
+        for (int index = 0; index < keys.size(); index++) {
+            new Edge(keys.get(index), toTarget.apply(index), TYPE).encode(writer);
+        }
+        records.addEdges(invertVersion(version), writer.toByteArray(), 0, writer.getLength());
+    }
+
+    /** Passes the decisions of those distinct keys that have one, or null if the store is damaged or closed. */
+    public void readDecisions(List<byte[]> keys, Consumer<@Nullable Map<ByteBuffer, BanRecord>> callback) {
+        readSlice(keys, START, new HashMap<>(), callback);
+    }
+
+    /** Passes the nodes that have a record after afterVersion among up to limit records, or null like readDecisions. */
+    public void scanKeys(long afterVersion, byte[] position, int limit, Consumer<@Nullable Slice<byte[]>> callback) {
+        scanRecords(
+                afterVersion,
+                position,
+                limit,
+                items -> selectNodeKeys(items.map(stored -> stored.edge().source())),
+                callback);
+    }
+
+    /** Like {@link #scanKeys}, for the records of {@link #addNewNodes}. */
+    public void scanNewNodes(
+            long afterVersion, byte[] position, int limit, Consumer<@Nullable Slice<BareNode>> callback) {
+        scanRecords(
+                afterVersion,
+                position,
+                limit,
+                items -> items.filter(BanDecisionStore::isNewNode)
+                        .map(stored -> new BareNode(stored.edge().source(), invertVersion(stored.version())))
+                        .toList(),
+                callback);
+    }
+
+    /** Returns the distinct keys that are not those of receipts. */
+    public static List<byte[]> selectNodeKeys(Stream<byte[]> keys) {
+        return keys.filter(key -> key[0] != RECEIPT_PREFIX)
+                .map(ByteBuffer::wrap)
+                .distinct()
+                .map(ByteBuffer::array)
+                .toList();
+    }
+
+    private <T> void scanRecords(
+            long afterVersion,
+            byte[] position,
+            int limit,
+            Function<Stream<VersionedEdge>, List<T>> toItems,
+            Consumer<@Nullable Slice<T>> callback) {
+        records.scanEdges(
+                invertVersion(afterVersion + 1),
+                position,
+                limit,
+                slice -> callback.accept(
+                        slice == null
+                                ? null
+                                : new Slice<>(toItems.apply(slice.items().stream()), slice.nextPosition())));
+    }
+
+    private void readSlice(
+            List<byte[]> keys,
+            byte[] position,
+            Map<ByteBuffer, BanRecord> decisions,
+            Consumer<@Nullable Map<ByteBuffer, BanRecord>> callback) {
+        int keyCount = Math.min(keys.size(), EdgeStore.MAX_SOURCE_COUNT);
+        records.readEdges(keys.subList(0, keyCount), invertVersion(0), position, Integer.MAX_VALUE, slice -> {
+            if (slice == null) {
+                callback.accept(null);
+                return;
+            }
+            for (VersionedEdge stored : slice.items()) {
+                decisions.merge(ByteBuffer.wrap(stored.edge().source()), decodeRecord(stored), BanRecord::mergeWith);
+            }
+            byte[] nextPosition = slice.nextPosition();
+            if (nextPosition != null) {
+                readSlice(keys, nextPosition, decisions, callback);
+            } else if (keyCount < keys.size()) {
+                readSlice(keys.subList(keyCount, keys.size()), START, decisions, callback);
+            } else {
+                callback.accept(decisions);
+            }
+        });
+    }
+
+    private static boolean isNewNode(VersionedEdge stored) {
+        return stored.edge().target()[0] == NEW_NODE[0];
+    }
+
+    private static BanRecord decodeRecord(VersionedEdge stored) {
+        if (isNewNode(stored)) {
+            return BanRecord.NONE;
+        }
+        var reader = new ByteReader(stored.edge().target());
+        int kind = reader.readByte();
+        long version = invertVersion(stored.version());
+        if (kind == LOGGED_VERSION) {
+            return new BanRecord(BanDecision.NONE, List.of(), Map.of(version, reader.readVarint()));
+        }
+        boolean banned = kind == BAN[0];
+        return reader.hasRemaining()
+                ? new BanRecord(
+                        BanDecision.NONE,
+                        List.of(new BanRecord.ExportState(SourceExport.decode(reader), banned, version)))
+                : new BanRecord(BanDecision.createFor(banned, version), List.of());
+    }
+
+    private static long invertVersion(long version) {
+        return WriteBatch.NO_LOOKUPS - version;
+    }
+}

@@ -1,0 +1,113 @@
+package io.stitchgraph.protocol.shard.label;
+
+import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DamagedEntryException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.FileBinding;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.shard.stage.ChunkFile;
+import io.stitchgraph.storage.history.DeltaBlock;
+import io.stitchgraph.storage.history.DeltaHistory;
+import io.stitchgraph.storage.snapshot.SnapshotReader;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds a replica's label index at its start: from the snapshot and the blocks after it, or without a usable snapshot
+ * from the whole history. Runs once, on the history's worker.
+ */
+final class LabelLoader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LabelLoader.class);
+
+    /** lastBlock is the newest block of index, and replayCost the cost of the blocks that were replayed. snapshotIndexBytes is the size of the index before that, and 0 without a snapshot. isSnapshotOutdated is true if the snapshot lacks the checksum of its history. */
+    record Result(
+            Directory directory,
+            long binding,
+            LabelIndex index,
+            DeltaHistory history,
+            DeltaBlock lastBlock,
+            long snapshotIndexBytes,
+            boolean isSnapshotDamaged,
+            boolean isSnapshotOutdated,
+            long replayCost) {}
+
+    private final ServerContext context;
+    private final int shardId;
+    private final Directory directory;
+    private final long binding;
+    private LabelIndex index;
+    private DeltaBlock lastBlock = LabelStore.NO_BLOCK;
+    private long replayCost;
+    private boolean isSnapshotDamaged;
+
+    /** True after an activation whose chunks the directory lacks. The replica then fetches the deltas from there on. */
+    private boolean isStopped;
+
+    LabelLoader(ServerContext context, int shardId, Directory directory) {
+        this.context = context;
+        this.shardId = shardId;
+        this.directory = directory;
+        binding = FileBinding.computeForShard(context.platform(), shardId);
+        index = createIndex();
+    }
+
+    Result loadLabels() {
+        SnapshotReader.Restored restored = SnapshotReader.findSnapshot(directory) ? restoreSnapshot() : null;
+        long snapshotIndexBytes = index.getMemoryBytes();
+        boolean isSnapshotOutdated = restored != null
+                && restored.history().getLastChecksum().lastVersion()
+                        < restored.lastBlock().version();
+        DeltaHistory history;
+        if (restored == null) {
+            history = DeltaHistory.open(directory, binding, this::replayBlock);
+        } else {
+            lastBlock = restored.lastBlock();
+            history = restored.history().recover(lastBlock.version(), this::replayBlock);
+        }
+        return new Result(
+                directory,
+                binding,
+                index,
+                history,
+                lastBlock,
+                snapshotIndexBytes,
+                isSnapshotDamaged,
+                isSnapshotOutdated,
+                replayCost);
+    }
+
+    private SnapshotReader.@Nullable Restored restoreSnapshot() {
+        try {
+            SnapshotReader.Restored restored = SnapshotReader.restoreIndex(directory, binding, index);
+            if (restored != null) {
+                return restored;
+            }
+            LOGGER.warn(
+                    "The label snapshot of shard {} does not match its history, so all of that is replayed", shardId);
+        } catch (CorruptDataException | DamagedEntryException _) {
+            isSnapshotDamaged = true;
+            index = createIndex();
+        }
+        directory.deleteEntry(SnapshotReader.FILE_NAME);
+        return null;
+    }
+
+    private void replayBlock(DeltaBlock block) {
+        isStopped = isStopped || !ChunkFile.replayBlock(index, block, directory, binding);
+        if (isStopped) {
+            return;
+        }
+        lastBlock = block;
+        replayCost += LabelSnapshots.computeReplayCost(block);
+    }
+
+    private LabelIndex createIndex() {
+        return new LabelIndex(
+                context.partitioner(),
+                shardId,
+                context.settings().heavyThreshold(),
+                context.platform().memory());
+    }
+}

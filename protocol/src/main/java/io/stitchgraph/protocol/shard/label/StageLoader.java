@@ -1,0 +1,138 @@
+package io.stitchgraph.protocol.shard.label;
+
+import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.core.label.LabelStage;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.protocol.cluster.ActivationLimiter;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.shard.stage.ChunkStore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the open stage's chunks from a replica's log into its label index, one in each loop iteration, and prepares
+ * the stage's activation. The two inputs advance independently: a replica whose log lacks a chunk stays before the
+ * activation's version until it arrives. Owned by the event loop.
+ */
+final class StageLoader {
+    /** Learns of progress. */
+    interface Listener {
+        /** The index has every chunk that the log has of its open stage. */
+        void handleChunksApplied();
+
+        /** {@link #prepareActivation} has returned false, and would now return true. */
+        void handleActivationPrepared();
+    }
+
+    private final LabelStore labels;
+    private final ChunkStore chunks;
+    private final Consumer<Consumer<Directory>> historyWriter;
+    private final Listener listener;
+    private final CoalescingTask task;
+    private final ActivationLimiter gate;
+    private final BooleanSupplier isLeader;
+    private StageDelta.@Nullable Activate activate;
+    private long activationVersion;
+    /** True between the first step of an activation and its last. */
+    private boolean isApplyingActivation;
+
+    /** @param historyWriter runs a task on the history's directory, before it stores any later block */
+    StageLoader(
+            ServerContext context,
+            int shardId,
+            LabelStore labels,
+            ChunkStore chunks,
+            Consumer<Consumer<Directory>> historyWriter,
+            Listener listener) {
+        gate = context.activationLimiter();
+        isLeader = () -> context.view().getLeader(shardId) == context.serverId();
+        this.labels = labels;
+        this.chunks = chunks;
+        this.historyWriter = historyWriter;
+        this.listener = listener;
+        task = new CoalescingTask(context, this::runStep);
+    }
+
+    void close() {
+        task.close();
+        gate.removeTask(task);
+    }
+
+    /** Called when the log may have new chunks, or the deltas a new stage. A timer lets the loop read the network first. */
+    void scheduleStep() {
+        task.runWithin(0);
+    }
+
+    boolean isActivating() {
+        return activate != null;
+    }
+
+    /** Returns true if the labels wait at an activation for a chunk that the log does not have. */
+    boolean lacksChunks() {
+        return activate != null && chunks.getChunkCount(activate.stageId()) < activate.chunkCount();
+    }
+
+    boolean isApplyingActivation() {
+        return isApplyingActivation;
+    }
+
+    /** Returns true if the activation may be applied. The labels must have every earlier version. */
+    boolean prepareActivation(long version, StageDelta.Activate delta) {
+        if (version > activationVersion) {
+            activationVersion = version;
+            activate = delta;
+            advanceStage();
+        }
+        return activate == null;
+    }
+
+    private void runStep() {
+        boolean wasActivating = isActivating();
+        if (labels.isLoaded()) {
+            advanceStage();
+        } else {
+            endActivationSteps();
+        }
+        if (wasActivating && !isActivating()) {
+            listener.handleActivationPrepared();
+        }
+    }
+
+    private void endActivationSteps() {
+        isApplyingActivation = false;
+        gate.removeTask(task);
+    }
+
+    private void advanceStage() {
+        LabelStage stage = labels.getIndex(labels.getVersion()).getStage();
+        if (stage.needsCleanup()) {
+            stage.runCleanupStep();
+        } else if (activate != null && stage.getChunkCount() >= activate.chunkCount()) {
+            // Most activations need only one step, which does not wait.
+            if (isApplyingActivation && !gate.requestStep(task, isLeader)) {
+                return;
+            }
+            isApplyingActivation = true;
+            if (stage.runActivationStep(activationVersion, activate)) {
+                endActivationSteps();
+                // With these a start replays the history without waiting for the log.
+                historyWriter.accept(chunks.captureStage(activate.stageId()));
+                activate = null;
+                return;
+            }
+        } else {
+            endActivationSteps();
+            byte[] chunk = chunks.findChunk(stage.getStageId(), stage.getChunkCount(), this::scheduleStep);
+            if (chunk == null) {
+                if (stage.getChunkCount() >= chunks.getChunkCount(stage.getStageId())) {
+                    listener.handleChunksApplied();
+                }
+                return;
+            }
+            stage.applyChunk(chunk);
+        }
+        scheduleStep();
+    }
+}

@@ -1,0 +1,447 @@
+package io.stitchgraph.protocol.shard.leader;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.HistoryId;
+import io.stitchgraph.protocol.api.SourceExport;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.BanGroupRequest;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
+import io.stitchgraph.protocol.shard.ban.BanRecord;
+import io.stitchgraph.protocol.shard.label.DeltaFollower;
+import io.stitchgraph.protocol.shard.log.ShardEntry;
+import io.stitchgraph.protocol.shard.log.ShardLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the ban writes of a shard's leader for one term, and decides them in rounds. Owned by the event loop.
+ *
+ * <ul>
+ *   <li>A round begins when every earlier ban write has its assignment in the log, so the decisions that it reads are
+ *       complete, and its writes get a later version.
+ *   <li>Writes share a key in a round only if they ask for the same state and none of them changes it. So a node's
+ *       state changes at most once in a version.
+ *   <li>No write overtakes an earlier one that has one of its keys.
+ *   <li>A write is decided only after its gateway has returned the ticket of its position in
+ *       the queue. That proves that the request had not failed when it got that position, so a request that begins
+ *       after its failure is decided later.
+ *   <li>Before a delayed write without the client's basedOnVersion fails for an opposite request, it is <em>parked</em>: it will write nothing and blocks nobody. If another request for
+ *       its state takes effect meanwhile, after every earlier write of its keys, it succeeds with that version.
+ *   <li>A delayed write does not fail for its predecessors on its own connection.
+ *   <li>A copy of a request is no decision for a key that has the request's receipt. Two copies share no round.
+ * </ul>
+ */
+final class BanQueue {
+    private static final int TARGET_ROUND_KEY_COUNT = 16_384;
+    /** The heap that a waiter or one of its keys takes besides its bytes. */
+    private static final int OVERHEAD_BYTES = 64;
+    /** A gateway repeats a call that waits. After this time without a repetition, its request has ended. */
+    private static final long SILENCE_TIMEOUT_NANOS = 1000 * MILLISECOND;
+
+    private static final long RETRY_NANOS = 50 * MILLISECOND;
+
+    private static final long PARK_NANOS = 1000 * MILLISECOND;
+    /** Each round reads the keys of the parked writes again. */
+    private static final int MAX_PARKED_KEY_COUNT = 64;
+
+    /** The origin caches of all shards together take this fraction of one leader's queue limit. */
+    private static final int ORIGIN_CACHE_DIVISOR = 4;
+
+    /** What later writes of a round may do with a key that an earlier one names. */
+    private enum Lock {
+        BAN,
+        UNBAN,
+        EXCLUSIVE
+    }
+
+    /** The decisions for a write's keys when it was parked, and the refusal that it gets at endNanos. */
+    private record Parking(List<BanRecord> decisions, BanGroupRequest.Refusal refusal, long endNanos) {}
+
+    private static final class Waiter {
+        final BanGroupRequest write;
+        final List<ByteBuffer> keys;
+        /** One for each key, or none if the request has no copies. */
+        final List<ByteBuffer> receiptKeys;
+
+        final long byteCount;
+        Caller caller;
+        OptionalLong basedOnVersion;
+        boolean isDelayed;
+        /** The ticket that the gateway has yet to return, or NO_TICKET. */
+        long ticket;
+
+        long lastCallNanos;
+
+        @Nullable
+        Parking parking;
+
+        Waiter(BanGroupRequest write, Caller caller, long ticket) {
+            this.write = write;
+            this.caller = caller;
+            this.ticket = ticket;
+            keys = write.targets().stream()
+                    .map(target -> ByteBuffer.wrap(target.key()))
+                    .toList();
+            basedOnVersion = write.basedOnVersion();
+            receiptKeys = write.requestHash() == BanGroupRequest.NO_REQUEST_HASH
+                    ? List.of()
+                    : write.targets().stream()
+                            .map(target -> ByteBuffer.wrap(
+                                    BanDecisionStore.createReceiptKey(write.requestHash(), target.key())))
+                            .toList();
+            byteCount = (1L + receiptKeys.size()) * OVERHEAD_BYTES
+                    + write.targets().stream()
+                            .mapToLong(target -> OVERHEAD_BYTES + target.key().length + target.change().length)
+                            .sum();
+        }
+
+        boolean isCopy(int index, Map<ByteBuffer, BanRecord> decisions) {
+            return !receiptKeys.isEmpty()
+                    && decisions
+                                    .getOrDefault(receiptKeys.get(index), BanRecord.NONE)
+                                    .decision()
+                                    .getVersion(write.banned())
+                            > 0;
+        }
+
+        boolean isConfirmed() {
+            return ticket == BanGroupRequest.NO_TICKET;
+        }
+    }
+
+    private final ServerContext context;
+    private final ShardLog log;
+    private final DeltaFollower follower;
+    private final RootLink rootLink;
+    private final BiConsumer<Caller, WriteBatch> appendWrite;
+    private final CoalescingTask roundTask;
+    private final BanOriginCache originCache;
+    /** By writeId, in the order of arrival. */
+    private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
+    /** The decided writes that the log does not have yet. */
+    private final Set<Long> uncommittedWriteIds = new HashSet<>();
+
+    private long queuedBytes;
+    private boolean isReading;
+    /** True if a round was to begin during the current read. */
+    private boolean isRoundRequested;
+
+    private boolean isClosed;
+
+    /** @param appendWrite logs a decided write, and answers its caller when it has an assignment */
+    BanQueue(
+            ServerContext context,
+            ShardLog log,
+            DeltaFollower follower,
+            RootLink rootLink,
+            BiConsumer<Caller, WriteBatch> appendWrite) {
+        this.context = context;
+        this.log = log;
+        this.follower = follower;
+        this.rootLink = rootLink;
+        this.appendWrite = appendWrite;
+        roundTask = new CoalescingTask(context, this::startRound);
+        originCache = new BanOriginCache(
+                log.getBanFence(),
+                context.getMaxQueueBytes()
+                        / ORIGIN_CACHE_DIVISOR
+                        / context.settings().shardCount());
+    }
+
+    boolean isEmpty() {
+        return waiters.isEmpty();
+    }
+
+    boolean containsWrite(long writeId) {
+        return waiters.containsKey(writeId);
+    }
+
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
+    /** Returns the callers that have no answer. */
+    List<Caller> close() {
+        isClosed = true;
+        roundTask.close();
+        return waiters.values().stream().map(waiter -> waiter.caller).toList();
+    }
+
+    void submitWrite(Caller caller, BanGroupRequest write) {
+        Waiter waiter = waiters.get(write.writeId());
+        // Each attempt has the targets of the previous one or fewer, and a refusal's indexes refer to its own attempt.
+        if (waiter != null && write.targets().size() > waiter.keys.size()) {
+            return;
+        } else if (waiter != null && write.targets().size() < waiter.keys.size()) {
+            removeWaiter(waiter);
+            waiter = null;
+        }
+        boolean isRepeated = waiter != null;
+        if (waiter == null) {
+            if (uncommittedWriteIds.contains(write.writeId())) {
+                caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+                return;
+            }
+            if (!log.getBanFence().admitWrite(write, caller)) {
+                return;
+            }
+            long ticket = context.platform().random().nextLong() | 1;
+            waiter = new Waiter(write, caller, ticket);
+            waiters.put(write.writeId(), waiter);
+            queuedBytes += waiter.byteCount;
+        }
+        waiter.lastCallNanos = context.getNanoTime();
+        if (waiter.isConfirmed()) {
+            if (isRepeated) {
+                caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+                return;
+            }
+        } else if (write.ticket() == waiter.ticket) {
+            waiter.ticket = BanGroupRequest.NO_TICKET;
+            waiter.caller = caller;
+            waiter.basedOnVersion = write.basedOnVersion();
+            waiter.isDelayed = write.isDelayed();
+        } else {
+            new BanGroupRequest.Refusal(waiter.ticket, List.of()).sendTo(caller);
+        }
+        roundTask.runSoon();
+    }
+
+    /** Called after the log has applied an entry of this leader. */
+    void handleCommitted(ShardEntry entry) {
+        if (!uncommittedWriteIds.isEmpty()) {
+            for (WriteBatch batch : entry.batches()) {
+                if (batch.banWrite() != null) {
+                    uncommittedWriteIds.remove(batch.banWrite().writeId());
+                }
+            }
+        }
+        if (!waiters.isEmpty()) {
+            roundTask.runSoon();
+        }
+    }
+
+    private void startRound() {
+        if (isReading || waiters.isEmpty()) {
+            isRoundRequested = isReading;
+            return;
+        }
+        roundTask.runWithin(RETRY_NANOS);
+        if (!uncommittedWriteIds.isEmpty() || log.getBanFence().hasPendingWrites()) {
+            return;
+        }
+        long timeoutNanos = context.getTimeouts().extendTimeout(SILENCE_TIMEOUT_NANOS);
+        waiters.values().stream()
+                .filter(waiter -> context.getNanoTime() - waiter.lastCallNanos > timeoutNanos)
+                .toList()
+                .forEach(this::removeWaiter);
+        List<Waiter> round = new ArrayList<>();
+        int keyCount = 0;
+        for (Waiter waiter : waiters.values()) {
+            round.add(waiter);
+            keyCount += 1 + waiter.keys.size() + waiter.receiptKeys.size();
+            if (keyCount >= TARGET_ROUND_KEY_COUNT) {
+                break;
+            }
+        }
+        if (round.stream().noneMatch(Waiter::isConfirmed)) {
+            return;
+        }
+        List<byte[]> keys = round.stream()
+                .flatMap(waiter -> Stream.concat(waiter.keys.stream(), waiter.receiptKeys.stream()))
+                .distinct()
+                .map(ByteBuffer::array)
+                .toList();
+        isReading = true;
+        log.getBanDecisions().readDecisions(keys, decisions -> {
+            isReading = false;
+            if (isClosed) {
+                return;
+            }
+            roundTask.runWithin(isRoundRequested ? 0 : RETRY_NANOS);
+            isRoundRequested = false;
+            if (decisions != null && addUnrecordedDecisions(keys, decisions)) {
+                decideRound(round, decisions);
+            }
+        });
+    }
+
+    /** Adds the ban changes that precede the decision store. Returns false if the labels do not have them yet. */
+    private boolean addUnrecordedDecisions(List<byte[]> keys, Map<ByteBuffer, BanRecord> decisions) {
+        long version = log.getLastUnrecordedBanVersion();
+        if (version == 0) {
+            return true;
+        }
+        if (!follower.hasApplied(version, false)) {
+            follower.waitForVersion(version, roundTask::runSoon);
+            return false;
+        }
+        LabelIndex labels = follower.getLabels().getIndex(version);
+        keys.forEach(key -> decisions.merge(
+                ByteBuffer.wrap(key),
+                new BanRecord(labels.findLastBanChanges(key, version), List.of()),
+                BanRecord::mergeWith));
+        return true;
+    }
+
+    private void decideRound(List<Waiter> round, Map<ByteBuffer, BanRecord> decisions) {
+        // A later attempt may have replaced a waiter while the decisions were read.
+        round.removeIf(waiter -> !waiter.equals(waiters.get(waiter.write.writeId())));
+        Map<ByteBuffer, Lock> locks = new HashMap<>();
+        HistoryId historyId = context.view().getMetadata().content().findHistoryId(Long.MAX_VALUE);
+        for (Waiter waiter : round) {
+            List<BanRecord> previous = waiter.keys.stream()
+                    .map(key -> decisions.getOrDefault(key, BanRecord.NONE))
+                    .toList();
+            if (waiter.parking != null) {
+                checkParkedWrite(waiter, waiter.parking, previous, locks);
+                continue;
+            }
+            boolean banned = waiter.write.banned();
+            long basedOnVersion = waiter.basedOnVersion.orElse(Long.MAX_VALUE);
+            List<Integer> skippedIndexes = IntStream.range(0, previous.size())
+                    .filter(index -> isBlocked(waiter, index, previous.get(index), basedOnVersion, historyId))
+                    .boxed()
+                    .toList();
+            if (!skippedIndexes.isEmpty()) {
+                var refusal = new BanGroupRequest.Refusal(BanGroupRequest.NO_TICKET, skippedIndexes);
+                if (waiter.isDelayed && previous.size() <= MAX_PARKED_KEY_COUNT) {
+                    waiter.parking = new Parking(previous, refusal, context.getNanoTime() + PARK_NANOS);
+                } else {
+                    removeWaiter(waiter);
+                    refusal.sendTo(waiter.caller);
+                }
+                continue;
+            }
+            Lock lock = banned ? Lock.BAN : Lock.UNBAN;
+            boolean isAdmitted = waiter.isConfirmed()
+                    && waiter.keys.stream().allMatch(key -> locks.getOrDefault(key, lock) == lock)
+                    && waiter.receiptKeys.stream().noneMatch(locks::containsKey);
+            for (int index = 0; index < previous.size(); index++) {
+                if (isAdmitted && locks.containsKey(waiter.keys.get(index))) {
+                    originCache.removeDecision(waiter.keys.get(index), banned);
+                } else if (isAdmitted && !waiter.isCopy(index, decisions)) {
+                    originCache.addDecision(
+                            waiter.write,
+                            waiter.keys.get(index),
+                            previous.get(index).mergeLiveRequests());
+                }
+                boolean isExclusive = !isAdmitted || previous.get(index).isBanned() != banned;
+                locks.merge(
+                        waiter.keys.get(index),
+                        isExclusive ? Lock.EXCLUSIVE : lock,
+                        (held, added) -> held == added ? held : Lock.EXCLUSIVE);
+            }
+            if (isAdmitted) {
+                waiter.receiptKeys.forEach(key -> locks.put(key, Lock.EXCLUSIVE));
+                removeWaiter(waiter);
+                uncommittedWriteIds.add(waiter.write.writeId());
+                appendWrite.accept(waiter.caller, createBatch(waiter, previous, decisions));
+            }
+        }
+    }
+
+    /** Returns true if stored has an opposite request after basedOnVersion that conflicts with waiter's key at index. */
+    private boolean isBlocked(
+            Waiter waiter, int index, BanRecord stored, long basedOnVersion, @Nullable HistoryId historyId) {
+        boolean banned = waiter.write.banned();
+        SourceExport export = waiter.write.export();
+        return waiter.isDelayed
+                ? originCache.findBaseVersion(
+                                waiter.write.origin(), waiter.keys.get(index), !banned, stored.mergeLiveRequests())
+                        > basedOnVersion
+                : stored.blocksRequest(
+                        banned,
+                        basedOnVersion,
+                        export == null ? null : export.selectKeys(IntStream.of(index)),
+                        historyId);
+    }
+
+    /**
+     * A decision that is newer than the parking was made while the request ran, so its version is fresh for that request. It
+     * must also be the key's last, with no earlier write still to come: the write then succeeds where it would change nothing.
+     */
+    private void checkParkedWrite(
+            Waiter waiter, Parking parking, List<BanRecord> current, Map<ByteBuffer, Lock> locks) {
+        boolean banned = waiter.write.banned();
+        if (IntStream.range(0, current.size())
+                .allMatch(index -> !locks.containsKey(waiter.keys.get(index))
+                        && current.get(index).isBanned() == banned
+                        && current.get(index).decision().getVersion(banned)
+                                > parking.decisions().get(index).decision().getVersion(banned))) {
+            removeWaiter(waiter);
+            waiter.keys.forEach(key -> originCache.removeDecision(key, banned));
+            waiter.caller.sendResult(
+                    current.stream()
+                            .mapToLong(decision -> decision.decision().getVersion(banned))
+                            .max()
+                            .orElseThrow(),
+                    Bytes.EMPTY);
+        } else if (context.getNanoTime() - parking.endNanos() >= 0) {
+            removeWaiter(waiter);
+            parking.refusal().sendTo(waiter.caller);
+        }
+    }
+
+    private WriteBatch createBatch(Waiter waiter, List<BanRecord> previous, Map<ByteBuffer, BanRecord> decisions) {
+        BanGroupRequest write = waiter.write;
+        var changes = new ByteWriter();
+        List<byte[]> keys = new ArrayList<>();
+        for (int index = 0; index < previous.size(); index++) {
+            if (waiter.isCopy(index, decisions)) {
+                continue;
+            }
+            BanGroupRequest.Target target = write.targets().get(index);
+            if (previous.get(index).isBanned() != write.banned()) {
+                Bytes.wrap(target.change()).appendTo(changes);
+            }
+            keys.add(target.key());
+            if (!waiter.receiptKeys.isEmpty()) {
+                keys.add(BanDecisionStore.createReceiptKey(write.requestHash(), target.key()));
+            }
+        }
+        SourceExport export = write.export();
+        return new WriteBatch(
+                changes.getLength() == 0 ? WriteBatch.NO_LOOKUPS : write.resolvedVersion(),
+                Bytes.wrap(changes),
+                Bytes.EMPTY,
+                new WriteBatch.BanWrite(
+                        write.writeId(),
+                        write.banned(),
+                        keys,
+                        export == null ? null : export.withoutGaps(),
+                        findLoggedVersion()));
+    }
+
+    /** The root sends version updates only after its audit and gap. The result is at least the version of each earlier round. */
+    private long findLoggedVersion() {
+        return rootLink.hasHeardFromRoot()
+                ? Math.max(context.view().getLatestVersion(), log.getBanFence().getLastVersion())
+                : 0;
+    }
+
+    private void removeWaiter(Waiter waiter) {
+        waiters.remove(waiter.write.writeId());
+        queuedBytes -= waiter.byteCount;
+    }
+}

@@ -1,0 +1,426 @@
+package io.stitchgraph.protocol.shard.log;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.FileChecksums;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.VersionAssignment;
+import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
+import io.stitchgraph.protocol.shard.ban.BanFence;
+import io.stitchgraph.protocol.shard.stage.ChunkStore;
+import io.stitchgraph.protocol.shard.stage.ShardStages;
+import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.storage.edge.EdgeStore;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's replicated state: a deterministic function of its Raft log. A write waits here until a later entry holds
+ * its assignment. Its edges or ban decisions then go to their store with their version, or are dropped if it expired.
+ * Owned by the event loop.
+ */
+public final class ShardLog {
+    /**
+     * A checkpoint of format 1 has no ban decisions, one of format 2 no stages, one of format 3 neither completeVersion
+     * nor states of exports, and one of format 4 neither changeVersions nor loggedVersion.
+     */
+    private static final int FORMAT_VERSION = 5;
+
+    private static final String STATE_FILE = "shard";
+    public static final String BAN_MANIFEST_FILE = "bans";
+
+    /** The number of edges whose shard a restore verifies. */
+    private static final int EDGE_SAMPLE_COUNT = 256;
+
+    private record Checkpoint(
+            long cutIndex,
+            long completeVersion,
+            long lastBanVersion,
+            long lastUnrecordedBanVersion,
+            boolean hasBanRecords,
+            boolean mayBeOfOtherShard,
+            List<ShardEntry> entries,
+            ShardStages.Stored stages,
+            @Nullable String damage) {}
+
+    private final ServerContext context;
+    private final int shardId;
+    private final Consumer<String> onMismatch;
+    private final EdgeStore edgeStore;
+    private final EdgeStore banRecords;
+    private final BanDecisionStore banDecisions;
+    private final Executor worker;
+    private final ShardStages stages;
+    private final ArrayDeque<ShardEntry> unversionedEntries = new ArrayDeque<>();
+    private BanFence banFence = new BanFence(0);
+    /** Ends the checkpoint that the stores are writing. */
+    private @Nullable Runnable onCheckpointDone;
+
+    private long cutIndex;
+    private long completeVersion;
+    private long lastAssignmentVersion;
+    private long lastUnrecordedBanVersion;
+    private long unversionedBytes;
+    private boolean isRestored;
+
+    /** False if the state was built from the whole log, so that no peer can have a better one. */
+    private boolean isFromCheckpoint;
+
+    private boolean isClosed;
+
+    /** onDamage learns of a damaged or unreadable file, and onMismatch of a checkpoint that the log does not continue. */
+    public ShardLog(
+            ServerContext context,
+            int shardId,
+            Directory scratchDirectory,
+            Consumer<String> onDamage,
+            Consumer<String> onMismatch) {
+        this.context = context;
+        this.shardId = shardId;
+        this.onMismatch = onMismatch;
+        Platform platform = context.platform();
+        edgeStore = new EdgeStore(
+                platform,
+                scratchDirectory.openScratchDirectory("edges"),
+                context.partitioner(),
+                context.settings().checkpointBytes(),
+                onDamage);
+        banRecords = new EdgeStore(
+                platform,
+                scratchDirectory.openScratchDirectory("bans"),
+                BAN_MANIFEST_FILE,
+                context.partitioner(),
+                context.settings().checkpointBytes(),
+                onDamage);
+        banDecisions = new BanDecisionStore(banRecords);
+        worker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);
+        stages = new ShardStages(
+                edgeStore,
+                new ChunkStore(context, shardId, scratchDirectory.openScratchDirectory("labels"), worker, onDamage));
+    }
+
+    public ShardStages getStages() {
+        return stages;
+    }
+
+    public EdgeStore getEdgeStore() {
+        return edgeStore;
+    }
+
+    public BanFence getBanFence() {
+        return banFence;
+    }
+
+    public BanDecisionStore getBanDecisions() {
+        return banDecisions;
+    }
+
+    /** Returns the version of the last ban write of format 1, or 0. Only the label index has the changes up to it. */
+    public long getLastUnrecordedBanVersion() {
+        return lastUnrecordedBanVersion;
+    }
+
+    public long getBacklogBytes() {
+        return edgeStore.getBacklogBytes() + banRecords.getBacklogBytes();
+    }
+
+    public long getDiskBytes() {
+        return edgeStore.getDiskBytes() + banRecords.getDiskBytes();
+    }
+
+    public boolean needsCheckpoint() {
+        return stages.getChunks().needsCheckpoint() || edgeStore.needsCheckpoint() || banRecords.needsCheckpoint();
+    }
+
+    public void watchCheckpointTransfers(BooleanSupplier isInTransfer) {
+        edgeStore.watchCheckpointTransfers(isInTransfer);
+        banRecords.watchCheckpointTransfers(isInTransfer);
+    }
+
+    public Map<String, FileChecksums> getWrittenChecksums() {
+        Map<String, FileChecksums> checksums = new HashMap<>(edgeStore.getWrittenChecksums());
+        checksums.putAll(banRecords.getWrittenChecksums());
+        checksums.putAll(stages.getChunks().getWrittenChecksums());
+        return checksums;
+    }
+
+    public boolean isRestored() {
+        return isRestored;
+    }
+
+    /** Returns the index up to which every write has been stored or dropped. */
+    public long getCutIndex() {
+        return cutIndex;
+    }
+
+    /** Returns a version whose edges are all stored. It is a lower bound. */
+    public long getCompleteVersion() {
+        return completeVersion;
+    }
+
+    /** Returns the highest version of an assignment that was applied since the last restore, or 0. */
+    public long getLastAssignmentVersion() {
+        return lastAssignmentVersion;
+    }
+
+    public long getUnversionedBytes() {
+        return unversionedBytes;
+    }
+
+    public Collection<ShardEntry> getUnversionedEntries() {
+        return unversionedEntries;
+    }
+
+    /** A restore or a checkpoint in progress ends without the stores; the host discards both. */
+    public void close() {
+        isClosed = true;
+        edgeStore.close();
+        banRecords.close();
+        stages.getChunks().close();
+        Runnable onDone = onCheckpointDone;
+        if (onDone != null) {
+            edgeStore.runAfterClose(() -> banRecords.runAfterClose(onDone));
+        }
+    }
+
+    /** Runs task on the loop once the disk work that was in progress at {@link #close} has ended. */
+    public void runAfterClose(Runnable task) {
+        edgeStore.runAfterClose(
+                () -> banRecords.runAfterClose(() -> context.runOnWorker(worker, () -> task, Runnable::run)));
+    }
+
+    public void applyEntry(ShardEntry entry) {
+        for (VersionAssignment assignment : entry.assignments()) {
+            if (!continuesCut(assignment)) {
+                String mismatch = assignment + " does not continue the entries after cutIndex=" + cutIndex;
+                if (!isFromCheckpoint) {
+                    throw new IllegalStateException(mismatch);
+                }
+                isRestored = false;
+                onMismatch.accept("the shard's checkpoint does not match its log: " + mismatch);
+                return;
+            }
+            applyAssignment(assignment, entry.hasLoggedVersions());
+            completeVersion = Math.max(completeVersion, assignment.version() - (entry.hasCompleteVersions() ? 0 : 1));
+        }
+        if (entry.isStage()) {
+            entry.stageRecords().forEach(stages::applyRecord);
+            addWrites(entry.withoutRecords());
+        } else {
+            addWrites(entry);
+        }
+    }
+
+    public void restoreCheckpoint(@Nullable Directory directory, Consumer<@Nullable String> onDone) {
+        isRestored = false;
+        isFromCheckpoint = directory != null;
+        stages.restoreState(ShardStages.Stored.EMPTY);
+        context.runOnWorker(worker, () -> readCheckpoint(directory), checkpoint -> {
+            if (checkpoint.damage() != null || isClosed) {
+                onDone.accept(checkpoint.damage());
+                return;
+            }
+            cutIndex = checkpoint.cutIndex();
+            completeVersion = checkpoint.completeVersion();
+            lastAssignmentVersion = 0;
+            lastUnrecordedBanVersion = checkpoint.lastUnrecordedBanVersion();
+            banFence = new BanFence(checkpoint.lastBanVersion());
+            stages.restoreState(checkpoint.stages());
+            unversionedEntries.clear();
+            unversionedBytes = 0;
+            checkpoint.entries().forEach(this::addWrites);
+            edgeStore.restoreCheckpoint(directory, edgeDamage -> {
+                if (edgeDamage != null || isClosed) {
+                    onDone.accept(edgeDamage);
+                    return;
+                }
+                banRecords.restoreCheckpoint(checkpoint.hasBanRecords() ? directory : null, banDamage -> {
+                    if (banDamage != null || !checkpoint.mayBeOfOtherShard() || isClosed) {
+                        finishRestore(banDamage, onDone);
+                        return;
+                    }
+                    edgeStore.scanEdges(
+                            Long.MAX_VALUE,
+                            new byte[0],
+                            EDGE_SAMPLE_COUNT,
+                            sample ->
+                                    finishRestore(sample == null ? null : describeForeignKey(sample.items()), onDone));
+                });
+            });
+        });
+    }
+
+    private void finishRestore(@Nullable String knownDamage, Consumer<@Nullable String> onDone) {
+        // The replica ignores a report of damage while it is restoring.
+        String damage = knownDamage;
+        if (edgeStore.isDamaged()) {
+            damage = "an edge run is damaged or unreadable";
+        } else if (damage == null
+                && (banRecords.isDamaged() || stages.getChunks().isDamaged())) {
+            damage = "a run of bans or a label file is damaged or unreadable";
+        }
+        isRestored = damage == null;
+        onDone.accept(damage);
+    }
+
+    /**
+     * Returns null unless storedEdges or a waiting write has a key of another shard. The cut does not reveal that, because
+     * two shards can have equal indexes and terms.
+     */
+    private @Nullable String describeForeignKey(List<VersionedEdge> storedEdges) {
+        Stream<byte[]> waitingKeys = unversionedEntries.stream()
+                .flatMap(entry -> entry.batches().stream())
+                .flatMap(ShardLog::streamFirstKey);
+        return Stream.concat(storedEdges.stream().map(stored -> stored.edge().source()), waitingKeys)
+                .map(context.partitioner()::getShard)
+                .filter(ownerId -> ownerId != shardId)
+                .findFirst()
+                .map(ownerId -> "the checkpoint of shardId=%d has a key of shardId=%d".formatted(shardId, ownerId))
+                .orElse(null);
+    }
+
+    private static Stream<byte[]> streamFirstKey(WriteBatch batch) {
+        if (batch.banWrite() != null) {
+            return batch.banWrite().keys().stream().limit(1);
+        }
+        return batch.edges().length() == 0
+                ? Stream.empty()
+                : Stream.of(Edge.decode(batch.edges().openReader()).source());
+    }
+
+    /** The stores may be written with later entries, which is harmless: applying those again changes nothing. */
+    public StateMachine.CheckpointWriter captureCheckpoint() {
+        var writer = new ByteWriter()
+                .writeVarint(cutIndex)
+                .writeVarint(banFence.getLastVersion())
+                .writeVarint(lastUnrecordedBanVersion)
+                .writeVarint(completeVersion);
+        Consumer<Directory> stageWriter = stages.captureCheckpoint(writer);
+        List<ShardEntry> entries = List.copyOf(unversionedEntries);
+        BiConsumer<Directory, Runnable> edgeWriter = edgeStore.captureCheckpoint();
+        BiConsumer<Directory, Runnable> banWriter = banRecords.captureCheckpoint();
+        return (target, onDurable) -> {
+            if (isClosed) {
+                onDurable.run();
+                return;
+            }
+            onCheckpointDone = onDurable;
+            Runnable writeState = () -> {
+                onCheckpointDone = null;
+                worker.execute(() -> {
+                    stageWriter.accept(target);
+                    byte[] content =
+                            writer.writeList(entries, ShardEntry::encode).toByteArray();
+                    CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, content);
+                    context.platform().loop().execute(onDurable);
+                });
+            };
+            edgeWriter.accept(target, () -> banWriter.accept(target, writeState));
+        };
+    }
+
+    private Checkpoint readCheckpoint(@Nullable Directory directory) {
+        if (directory == null) {
+            stages.getChunks().linkFiles(null, List.of());
+            return new Checkpoint(0, 0, 0, 0, false, false, List.of(), ShardStages.Stored.EMPTY, null);
+        }
+        try {
+            CheckedFiles.Content content = CheckedFiles.readFile(directory, STATE_FILE, 1, FORMAT_VERSION);
+            ByteReader reader = content.reader();
+            boolean hasBanRecords = content.formatVersion() > 1;
+            long cutIndex = reader.readVarint();
+            long lastBanVersion = reader.readVarint();
+            long unrecordedBanVersion = hasBanRecords ? reader.readVarint() : lastBanVersion;
+            long completeVersion = content.formatVersion() > 3 ? reader.readVarint() : 0;
+            ShardStages.Stored stored =
+                    content.formatVersion() > 2 ? ShardStages.Stored.decode(reader) : ShardStages.Stored.EMPTY;
+            stages.getChunks().linkFiles(directory, stored.files());
+            return new Checkpoint(
+                    cutIndex,
+                    completeVersion,
+                    lastBanVersion,
+                    unrecordedBanVersion,
+                    hasBanRecords,
+                    // Release 0.3.0 had no manifest, and 0.4.0 gave one to whatever a directory held.
+                    content.formatVersion() <= 2,
+                    reader.readList(ShardEntry::decode),
+                    stored,
+                    null);
+        } catch (CorruptDataException exception) {
+            return new Checkpoint(0, 0, 0, 0, false, false, List.of(), ShardStages.Stored.EMPTY, exception.toString());
+        }
+    }
+
+    private void addWrites(ShardEntry entry) {
+        if (entry.batches().isEmpty() && !entry.isStage()) {
+            return;
+        }
+        unversionedEntries.addLast(entry);
+        unversionedBytes += entry.bytes().length;
+        for (WriteBatch batch : entry.batches()) {
+            if (batch.banWrite() != null) {
+                banFence.addPending(batch.banWrite().writeId());
+            }
+        }
+    }
+
+    private boolean continuesCut(VersionAssignment assignment) {
+        return assignment.fromIndex() == cutIndex
+                && unversionedEntries.stream().anyMatch(entry -> entry.isEndOf(assignment));
+    }
+
+    private void applyAssignment(VersionAssignment assignment, boolean isLoggedAfterUpgrade) {
+        ShardEntry entry;
+        do {
+            entry = unversionedEntries.removeFirst();
+            unversionedBytes -= entry.bytes().length;
+            for (WriteBatch batch : entry.batches()) {
+                applyBatch(batch, assignment.version(), isLoggedAfterUpgrade && !entry.hasLoggedVersions());
+            }
+        } while (entry.index() < assignment.toIndex());
+        cutIndex = assignment.toIndex();
+        lastAssignmentVersion = Math.max(lastAssignmentVersion, assignment.version());
+    }
+
+    /** @param spansUpgrade whether an earlier release has logged batch, but not its assignment */
+    private void applyBatch(WriteBatch batch, long version, boolean spansUpgrade) {
+        WriteBatch.BanWrite banWrite = batch.banWrite();
+        if (banWrite != null) {
+            if (spansUpgrade) {
+                // The version of the previous round precedes the upgrade's gap, and follows every earlier change.
+                banWrite = banWrite.withLoggedVersion(Math.max(1, banFence.getLastVersion()));
+            }
+            banFence.removePending(banWrite.writeId());
+            if (version != VersionAssignment.EXPIRED) {
+                banFence.addVersioned(banWrite.writeId(), version);
+                if (banWrite.banned() == null) {
+                    lastUnrecordedBanVersion = version;
+                } else {
+                    banDecisions.addDecisions(banWrite, banWrite.banned(), version);
+                }
+            }
+        } else if (version != VersionAssignment.EXPIRED) {
+            Bytes edges = batch.edges();
+            edgeStore.addEdges(version, edges.array(), edges.offset(), edges.length());
+            banDecisions.addNewNodes(batch.decodeNewNodes(), version);
+        }
+    }
+}

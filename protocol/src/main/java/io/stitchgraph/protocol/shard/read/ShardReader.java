@@ -1,0 +1,147 @@
+package io.stitchgraph.protocol.shard.read;
+
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.NodeBatch;
+import io.stitchgraph.core.StoredSummary;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.SummaryReference;
+import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.shard.label.DeltaFollower;
+import io.stitchgraph.protocol.shard.label.LabelStore;
+import io.stitchgraph.protocol.shard.log.ShardLog;
+import io.stitchgraph.replication.Replica;
+import io.stitchgraph.storage.edge.EdgeStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers lookups on any replica, once it has applied their version. An unverified replica, or one without a
+ * majority, refuses. Owned by the event loop.
+ */
+public final class ShardReader {
+    private static final long NO_SUMMARY = -1;
+
+    private final Replica replica;
+    private final DeltaFollower follower;
+    private final ShardLog log;
+    private final EdgeComparison edgeComparison;
+    private final IntFunction<@Nullable ShardReader> localReaders;
+    private final NodeBatch nodeBatch = new NodeBatch();
+    /** For each key of nodeBatch, the version at which its summary is requested, or NO_SUMMARY. */
+    private final LongArrayList summaryVersions = new LongArrayList();
+
+    public ShardReader(
+            Replica replica,
+            DeltaFollower follower,
+            ShardLog log,
+            EdgeComparison edgeComparison,
+            IntFunction<@Nullable ShardReader> localReaders) {
+        this.localReaders = localReaders;
+        this.replica = replica;
+        this.follower = follower;
+        this.log = log;
+        this.edgeComparison = edgeComparison;
+    }
+
+    public void handleLookup(Caller caller, GroupRequest.Lookup lookup) {
+        boolean hasVersion = follower.hasApplied(lookup.minVersion(), false);
+        if (!isServing()
+                || (follower.isBehind() && (lookup.isLatest() || !hasVersion))
+                || (lookup.isLatest() && !follower.getGuard().isInRootHistory())) {
+            if (isServing() && follower.isApplyingActivation()) {
+                // The gateway tries the other replicas, but does not count the shard as unavailable.
+                caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+            }
+            refuse(caller);
+        } else if (!hasVersion) {
+            follower.waitForVersion(lookup.minVersion(), () -> handleLookup(caller, lookup));
+        } else {
+            // Deltas that are still queued are applied only if the lookup needs them.
+            LabelStore labels = follower.getLabels();
+            LabelIndex index = labels.getIndex(lookup.minVersion());
+            long latestVersion = Math.max(labels.getAppliedVersion(), lookup.minVersion());
+            caller.sendResult(
+                    latestVersion,
+                    lookup.isSummary()
+                            ? findSummaries(lookup, index, latestVersion)
+                            : findNodes(lookup, index, latestVersion));
+        }
+    }
+
+    boolean isServing() {
+        return replica.isVerified()
+                && replica.hasMajorityContact()
+                && log.isRestored()
+                && !follower.getComparison().isUnconfirmed()
+                && !edgeComparison.isUnconfirmed();
+    }
+
+    /** Returns null unless this replica may answer, and has no history that the root lacks. */
+    public @Nullable EdgeStore findEdgeStore() {
+        return isServing() && follower.getGuard().isInRootHistory() ? log.getEdgeStore() : null;
+    }
+
+    /** Returns null unless this replica can answer at once. */
+    private @Nullable Summary findSummary(long label, long version) {
+        return follower.hasApplied(version, false)
+                        && isServing()
+                        && follower.getGuard().isInRootHistory()
+                        && follower.getLabels().getIndex(version).findSummary(label, version) instanceof Summary summary
+                ? summary
+                : null;
+    }
+
+    static void refuse(Caller caller) {
+        caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
+    }
+
+    private Bytes findNodes(GroupRequest.Lookup lookup, LabelIndex labels, long latestVersion) {
+        ByteReader items = lookup.items().openReader();
+        nodeBatch.clear();
+        summaryVersions.clear();
+        while (items.hasRemaining()) {
+            long version = lookup.isLatest() ? latestVersion : items.readVarint();
+            summaryVersions.add(items.readBoolean() ? version : NO_SUMMARY);
+            int length = items.readLength();
+            nodeBatch.addKey(items.getArray(), items.skipBytes(length), length, version);
+        }
+        labels.findNodes(nodeBatch);
+        var writer = new ByteWriter(10 + 6 * nodeBatch.getCount());
+        for (int index = 0; index < nodeBatch.getCount(); index++) {
+            long label = nodeBatch.getLabel(index);
+            long version = summaryVersions.getLong(index);
+            ShardReader home = version == NO_SUMMARY || label == Labels.NONE
+                    ? null
+                    : localReaders.apply(Labels.getHomeShard(label));
+            Summary summary = home == null ? null : home.findSummary(label, version);
+            writer.writeVarint(label << 2 | (summary != null ? 2 : 0) | (nodeBatch.isBanned(index) ? 1 : 0));
+            if (summary != null) {
+                summary.encode(writer);
+            }
+        }
+        return Bytes.wrap(writer);
+    }
+
+    private static Bytes findSummaries(GroupRequest.Lookup lookup, LabelIndex labels, long latestVersion) {
+        ByteReader items = lookup.items().openReader();
+        var writer = new ByteWriter(16 + 2 * lookup.items().length());
+        while (items.hasRemaining()) {
+            long version = lookup.isLatest() ? latestVersion : items.readVarint();
+            StoredSummary stored = labels.findSummary(items.readVarint(), version);
+            switch (stored) {
+                case Summary summary -> summary.encode(writer.writeBoolean(true));
+                case SummaryReference reference ->
+                    reference.encode(writer.writeBoolean(false).writeBoolean(true));
+                case null -> writer.writeBoolean(false).writeBoolean(false);
+            }
+        }
+        return Bytes.wrap(writer);
+    }
+}

@@ -1,0 +1,216 @@
+package io.stitchgraph.protocol.shard.read;
+
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BareNode;
+import io.stitchgraph.core.LabeledNode;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.core.label.LabelStage;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.SalvagedWrites;
+import io.stitchgraph.protocol.shard.label.DeltaFollower;
+import io.stitchgraph.protocol.shard.log.ShardLog;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the scans of listings and exports on any replica, once it has applied their version and stored that version's
+ * edges. It refuses whenever the {@link ShardReader} does. Owned by the event loop.
+ */
+public final class ShardScanner {
+    private static final int MAX_EDGE_WAITERS = 256;
+    private static final int MAX_RUNNING_SCANS = 1024;
+
+    private record EdgeWaiter(long cutIndex, Runnable task) {}
+
+    private final ClusterView view;
+    private final ShardReader reader;
+    private final DeltaFollower follower;
+    private final ShardLog log;
+    private final Runnable logAssignments;
+    private final Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot;
+    private final ArrayDeque<EdgeWaiter> edgeWaiters = new ArrayDeque<>();
+    /** The scans that the edge store has. A repeated attempt must not add to its queue. */
+    private final Set<Caller> runningScans = new HashSet<>();
+
+    public ShardScanner(
+            ClusterView view,
+            ShardReader reader,
+            DeltaFollower follower,
+            ShardLog log,
+            Runnable logAssignments,
+            Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot) {
+        this.salvageSnapshot = salvageSnapshot;
+        this.view = view;
+        this.reader = reader;
+        this.follower = follower;
+        this.log = log;
+        this.logAssignments = logAssignments;
+    }
+
+    public void handleScan(Caller caller, GroupRequest.Scan scan) {
+        boolean readsEdges = scan.kind() == GroupRequest.Scan.Kind.COMPONENT_EDGES
+                || scan.kind() == GroupRequest.Scan.Kind.ALL_EDGES
+                || scan.kind() == GroupRequest.Scan.Kind.BARE_NODES;
+        boolean hasVersion = follower.hasApplied(scan.version(), readsEdges);
+        if (!reader.isServing() || (follower.isBehind() && !hasVersion)) {
+            ShardReader.refuse(caller);
+        } else if (!hasVersion) {
+            follower.waitForVersion(scan.version(), () -> handleScan(caller, scan));
+        } else if (readsEdges && !hasCommittedLoads(scan.version())) {
+            ShardReader.refuse(caller);
+        } else if (readsEdges
+                && scan.version() > log.getCompleteVersion()
+                && log.getCutIndex() < follower.getCutIndex()) {
+            if (edgeWaiters.size() == MAX_EDGE_WAITERS) {
+                edgeWaiters.removeFirst();
+            }
+            edgeWaiters.addLast(new EdgeWaiter(follower.getCutIndex(), () -> runScan(caller, scan)));
+            logAssignments.run();
+        } else {
+            runScan(caller, scan);
+        }
+    }
+
+    /** Returns true if the labels have version, and the edge store has its edges. */
+    public boolean hasStoredEdges(long version) {
+        return log.isRestored()
+                && follower.hasApplied(version, true)
+                && (version <= log.getCompleteVersion() || log.getCutIndex() >= follower.getCutIndex())
+                && hasCommittedLoads(version);
+    }
+
+    /** The shard's leader logs the commit of a load within milliseconds of its version. */
+    private boolean hasCommittedLoads(long version) {
+        LabelStage.Activation activation = log.getStages()
+                .findUncommitted(
+                        follower.getLabels().getIndex(version).getStage().listActivations());
+        return activation == null || activation.version() > version;
+    }
+
+    /** Runs the scans whose edges have now all reached the edge store. */
+    public void handleLogProgress() {
+        while (!edgeWaiters.isEmpty() && edgeWaiters.getFirst().cutIndex() <= log.getCutIndex()) {
+            edgeWaiters.removeFirst().task().run();
+        }
+    }
+
+    private void runScan(Caller caller, GroupRequest.Scan scan) {
+        if (!reader.isServing() || !follower.hasApplied(scan.version(), false)) {
+            ShardReader.refuse(caller);
+            return;
+        }
+        if (runningScans.size() == MAX_RUNNING_SCANS && !runningScans.contains(caller)) {
+            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
+            return;
+        }
+        if (!runningScans.add(caller)) {
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+            return;
+        }
+        if (scan.kind() == GroupRequest.Scan.Kind.SUMMARY) {
+            follower.getLabels()
+                    .searchSummary(scan.label(), scan.version(), found -> sendSlice(caller, found, Summary::encode));
+        } else if (scan.kind() == GroupRequest.Scan.Kind.SALVAGE) {
+            scanSalvage(caller, scan);
+        } else if (!scan.listsMembers()) {
+            scanExportOrEdges(caller, scan);
+        } else {
+            scanMembers(caller, scan);
+        }
+    }
+
+    private void scanSalvage(Caller caller, GroupRequest.Scan scan) {
+        Consumer<@Nullable Slice<SalvagedWrites>> callback = slice -> sendSlice(caller, slice, SalvagedWrites::encode);
+        SalvageScan.Snapshot current = salvageSnapshot.get();
+        if (current == null) {
+            callback.accept(null);
+            return;
+        }
+        SalvageScan.Position position = SalvageScan.Position.decode(scan.position(), current);
+        if (position.snapshot().term() == current.term()
+                && position.snapshot().labelVersion() <= current.labelVersion()) {
+            new SalvageScan(log, follower.getLabels(), view.getOperations(), position, callback).readSlice();
+        } else {
+            callback.accept(null);
+        }
+    }
+
+    private void scanMembers(Caller caller, GroupRequest.Scan scan) {
+        boolean bannedOnly = scan.kind() == GroupRequest.Scan.Kind.BANNED_MEMBERS;
+        try {
+            Slice<byte[]> members = follower.getLabels()
+                    .getIndex(scan.version())
+                    .listMembers(scan.label(), scan.version(), bannedOnly, scan.position(), scan.limit());
+            sendSlice(caller, members, (key, writer) -> writer.writeBytes(key));
+        } catch (CorruptDataException _) {
+            refuseCursor(caller);
+        }
+    }
+
+    private void refuseCursor(Caller caller) {
+        runningScans.remove(caller);
+        caller.sendInvalid("cursor is not valid");
+    }
+
+    private void scanExportOrEdges(Caller caller, GroupRequest.Scan scan) {
+        LabelIndex index = follower.getLabels().getIndex(scan.version());
+        try {
+            switch (scan.kind()) {
+                case BAN_CHANGES ->
+                    sendSlice(
+                            caller,
+                            index.listBanChanges(scan.version(), scan.position(), scan.limit()),
+                            BanChange::encode);
+                case ALL_NODES ->
+                    sendSlice(
+                            caller,
+                            index.listNodes(scan.version(), scan.position(), scan.limit()),
+                            LabeledNode::encode);
+                case BARE_NODES ->
+                    new BareNodeScan(
+                                    log.getEdgeStore(),
+                                    scan.version(),
+                                    nodes -> sendSlice(caller, nodes, BareNode::encode))
+                            .start(index, scan.position());
+                case COMPONENT_EDGES ->
+                    new ComponentEdgeReader(
+                                    follower,
+                                    log.getEdgeStore(),
+                                    scan,
+                                    edges -> sendSlice(caller, edges, VersionedEdge::encode))
+                            .readEdges();
+                default ->
+                    log.getEdgeStore()
+                            .scanEdges(
+                                    scan.version(),
+                                    scan.position(),
+                                    scan.limit(),
+                                    edges -> sendSlice(caller, edges, VersionedEdge::encode));
+            }
+        } catch (CorruptDataException _) {
+            refuseCursor(caller);
+        }
+    }
+
+    private <T> void sendSlice(Caller caller, @Nullable Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {
+        runningScans.remove(caller);
+        if (slice == null) {
+            ShardReader.refuse(caller);
+        } else {
+            caller.sendResult(0, GroupRequest.Scan.encodeSlice(slice, encoder));
+        }
+    }
+}

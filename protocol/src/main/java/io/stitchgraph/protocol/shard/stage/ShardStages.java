@@ -1,0 +1,170 @@
+package io.stitchgraph.protocol.shard.stage;
+
+import io.stitchgraph.core.label.LabelStage;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.operation.LoadReceipts;
+import io.stitchgraph.storage.edge.EdgeStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a shard's replicated state that bulk loads have staged: the state of each load's edges, which are in the
+ * edge store, and the label chunks. Owned by the event loop.
+ */
+public final class ShardStages {
+    /** A load is CLOSED once its edges are committed or dropped. It stays listed, so that it takes no late edges. */
+    public enum LoadState {
+        OPEN,
+        SEALED,
+        CLOSED
+    }
+
+    /** @param recoveryRevision the highest of any seal */
+    record Load(LoadState state, long recoveryRevision, LoadReceipts receipts) {
+        static final Load NEW = new Load(LoadState.OPEN, 0, LoadReceipts.EMPTY);
+        static final Load CLOSED = new Load(LoadState.CLOSED, 0, LoadReceipts.EMPTY);
+
+        static Load decode(ByteReader reader) {
+            return new Load(
+                    LoadState.values()[reader.readVarintBelow(LoadState.values().length)],
+                    reader.readVarint(),
+                    LoadReceipts.decode(reader));
+        }
+
+        void encode(ByteWriter writer) {
+            receipts.encode(writer.writeVarint(state.ordinal()).writeVarint(recoveryRevision));
+        }
+    }
+
+    /** What a checkpoint holds. */
+    public record Stored(Map<Long, Load> loads, Set<Long> committedStageIds, List<ChunkFile> files) {
+        public static final Stored EMPTY = new Stored(Map.of(), Set.of(), List.of());
+
+        public static Stored decode(ByteReader reader) {
+            Map<Long, Load> loads = new TreeMap<>();
+            for (int count = reader.readLength(); count > 0; count--) {
+                loads.put(reader.readVarint(), Load.decode(reader));
+            }
+            return new Stored(
+                    loads, Set.copyOf(reader.readList(ByteReader::readVarint)), reader.readList(ChunkFile::decode));
+        }
+    }
+
+    private final EdgeStore edgeStore;
+    private final ChunkStore chunks;
+    private final Map<Long, Load> loads = new TreeMap<>();
+    private final Set<Long> committedStageIds = new TreeSet<>();
+
+    public ShardStages(EdgeStore edgeStore, ChunkStore chunks) {
+        this.edgeStore = edgeStore;
+        this.chunks = chunks;
+    }
+
+    public ChunkStore getChunks() {
+        return chunks;
+    }
+
+    public LoadState getLoadState(long operationId) {
+        return getLoad(operationId).state();
+    }
+
+    /** Returns the receipt of append, which has been applied, or no receipt if its load is not open. */
+    public LoadReceipts createReceipt(StageRequest.AppendEdges append) {
+        Load load = getLoad(append.operationId());
+        return load.state() == LoadState.OPEN
+                ? LoadReceipts.EMPTY.withCount(
+                        append.receiptId(), load.receipts().getCount(append.receiptId()))
+                : LoadReceipts.EMPTY;
+    }
+
+    /** Returns whether the load has all edges that seal, which has been applied, requires. */
+    public boolean isComplete(StageRequest.SealEdges seal) {
+        Load load = getLoad(seal.operationId());
+        return load.state() == LoadState.SEALED && load.receipts().containsAll(seal.receipts());
+    }
+
+    /** Returns false if drop is from before a recovery of the root after which the load was still running. */
+    public boolean canDrop(StageRequest.DropEdges drop) {
+        return drop.revision() >= getLoad(drop.operationId()).recoveryRevision();
+    }
+
+    private Load getLoad(long operationId) {
+        return loads.getOrDefault(operationId, Load.NEW);
+    }
+
+    /** Returns the loads that are neither committed nor dropped. */
+    public List<Long> listPendingLoads() {
+        return loads.keySet().stream()
+                .filter(id -> getLoadState(id) != LoadState.CLOSED)
+                .toList();
+    }
+
+    public boolean isCommitted(long stageId) {
+        return committedStageIds.contains(stageId);
+    }
+
+    /** Returns the oldest of activations whose edges are not yet part of the edge store, or null. Commits are in order. */
+    public LabelStage.@Nullable Activation findUncommitted(List<LabelStage.Activation> activations) {
+        return committedStageIds.size() < activations.size() ? activations.get(committedStageIds.size()) : null;
+    }
+
+    public void applyRecord(StageRequest.ShardRecord record) {
+        switch (record) {
+            case StageRequest.AppendEdges(long operationId, long receiptId, Bytes edges) -> {
+                Load load = getLoad(operationId);
+                if (load.state() == LoadState.OPEN) {
+                    LoadReceipts receipts =
+                            load.receipts().withCount(receiptId, load.receipts().getCount(receiptId) + 1);
+                    loads.put(operationId, new Load(LoadState.OPEN, 0, receipts));
+                    edgeStore.addStagedEdges(operationId, edges.array(), edges.offset(), edges.length());
+                }
+            }
+            case StageRequest.SealEdges seal -> {
+                Load load = getLoad(seal.operationId());
+                if (load.state() != LoadState.CLOSED) {
+                    long revision = Math.max(load.recoveryRevision(), seal.recoveryRevision());
+                    loads.put(seal.operationId(), new Load(LoadState.SEALED, revision, load.receipts()));
+                }
+            }
+            case StageRequest.AppendChunks append ->
+                chunks.addChunks(append.stageId(), append.firstIndex(), append.chunks());
+            case StageRequest.CommitLoad commit -> {
+                loads.put(commit.operationId(), Load.CLOSED);
+                committedStageIds.add(commit.stageId());
+                edgeStore.commitStage(commit.operationId(), commit.version());
+            }
+            case StageRequest.DropEdges drop -> {
+                if (canDrop(drop)) {
+                    loads.put(drop.operationId(), Load.CLOSED);
+                    edgeStore.dropStage(drop.operationId());
+                }
+            }
+            case StageRequest.DropChunks(long stageId) -> chunks.dropStage(stageId);
+        }
+    }
+
+    /** Writes a {@link Stored}, and returns the task for the worker that adds the chunks to the checkpoint. */
+    public Consumer<Directory> captureCheckpoint(ByteWriter writer) {
+        writer.writeVarint(loads.size());
+        loads.forEach((id, load) -> load.encode(writer.writeVarint(id)));
+        writer.writeList(List.copyOf(committedStageIds), (id, out) -> out.writeVarint(id));
+        return chunks.captureCheckpoint(writer);
+    }
+
+    public void restoreState(Stored stored) {
+        loads.clear();
+        loads.putAll(stored.loads());
+        committedStageIds.clear();
+        committedStageIds.addAll(stored.committedStageIds());
+        chunks.restoreFiles(stored.files());
+    }
+}

@@ -1,0 +1,226 @@
+package io.stitchgraph.protocol.shard.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.VersionAssignment;
+import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.protocol.shard.ban.BanRecord;
+import io.stitchgraph.protocol.shard.stage.ChunkFile;
+import io.stitchgraph.testkit.SimulatedCluster;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShardLogTest {
+    private static final long TERM = 1;
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final SimulatedCluster cluster = new SimulatedCluster(1);
+
+    /** A scan at or below the complete version does not wait, so it must already find every edge of its version. */
+    @Test
+    void reportsVersionAsCompleteOnlyAfterItsLastAssignment() {
+        ShardLog log = openLog();
+        long[] versions = {5, 5, VersionAssignment.EXPIRED, 5, 6, 9, 9};
+        for (int index = 1; index <= versions.length; index++) {
+            applyEntry(log, index, List.of(), List.of(createWrite(index)));
+        }
+        for (int index = 1; index <= versions.length; index++) {
+            var assignment = new VersionAssignment(index - 1, index, TERM, versions[index - 1]);
+            applyEntry(log, versions.length + index, List.of(assignment), List.of());
+            long completeVersion = log.getCompleteVersion();
+            assertThat(countEdges(log, completeVersion))
+                    .as("edges at completeVersion=%d after %s", completeVersion, assignment)
+                    .isEqualTo(Arrays.stream(versions)
+                            .filter(version -> version != VersionAssignment.EXPIRED && version <= completeVersion)
+                            .count());
+        }
+        assertThat(log.getCompleteVersion()).isEqualTo(8);
+    }
+
+    @Test
+    void marksBanWriteOfFormat1AsUnrecorded() {
+        ShardLog log = openLog();
+        // No assignments, and one batch without changes or edges.
+        var entry = new ByteWriter().writeByte(1).writeVarint(0).writeVarint(1);
+        entry.writeVarint(4).writeVarint(0).writeVarint(0).writeBoolean(true);
+        entry.writeLong(-5).writeVarint(3).writeVarint(1).writeBytes(new byte[] {'a'});
+        log.applyEntry(ShardEntry.decodeBytes(1, TERM, entry.toByteArray()));
+        assertThat(log.getBanFence().hasPendingWrites()).isTrue();
+
+        applyEntry(log, 2, List.of(new VersionAssignment(0, 1, TERM, 6)), List.of());
+        assertThat(log.getBanFence().hasPendingWrites()).isFalse();
+        assertThat(log.getLastUnrecordedBanVersion()).isEqualTo(6);
+    }
+
+    /** Release 0.4.0 logged entries of format 2, whose ban writes have no loggedVersion. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void datesUnbanOfEarlierReleaseOnlyIfItsAssignmentFollowsUpgrade(boolean isAssignmentUpgraded) {
+        ShardLog log = openLog();
+        byte[] key = {'a'};
+        var entry = new ByteWriter().writeByte(2).writeVarint(0).writeVarint(1);
+        entry.writeVarint(4).writeVarint(0).writeVarint(0).writeByte(2);
+        entry.writeLong(-5).writeBoolean(false).writeVarint(1).writeBytes(key);
+        log.applyEntry(ShardEntry.decodeBytes(1, TERM, entry.toByteArray()));
+        long version = 1L << 49;
+        byte[] assignment =
+                ShardEntry.encodeBytes(List.of(new VersionAssignment(0, 1, TERM, version)), false, List.of());
+        if (!isAssignmentUpgraded) {
+            assignment[0] = 2;
+        }
+        log.applyEntry(ShardEntry.decodeBytes(2, TERM, assignment));
+
+        List<BanRecord> records = new ArrayList<>();
+        log.getBanDecisions().readDecisions(List.of(key), decisions -> records.addAll(decisions.values()));
+        cluster.getScheduler().runUntil(() -> !records.isEmpty(), TIMEOUT);
+
+        assertThat(records.getFirst().loggedVersions().containsKey(version)).isEqualTo(isAssignmentUpgraded);
+    }
+
+    /** Two shards can have equal cuts, so only the keys tell their checkpoints apart. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsReleasedCheckpointOfAnotherShard(boolean isEdgeStored) {
+        Platform platform = cluster.getServer(0).start();
+        var partitioner = new Partitioner(1, 2);
+        int ownerId = partitioner.getShard(new byte[] {'b'});
+        ShardLog log = createLog(platform, partitioner, ownerId, "writer");
+        assertThat(restoreLog(log, null)).isNull();
+        applyEntry(log, 1, List.of(), List.of(createWrite(1)));
+        if (isEdgeStored) {
+            applyEntry(log, 2, List.of(new VersionAssignment(0, 1, TERM, 1)), List.of());
+        }
+        Directory checkpoint = writeCheckpoint(platform, log);
+        var state =
+                new ByteWriter().writeVarint(log.getCutIndex()).writeVarint(0).writeVarint(0);
+        state.writeList(List.copyOf(log.getUnversionedEntries()), ShardEntry::encode);
+        CheckedFiles.writeFile(checkpoint, "shard", 2, state.toByteArray());
+
+        assertThat(restoreLog(createLog(platform, partitioner, ownerId, "owner"), checkpoint))
+                .isNull();
+        assertThat(restoreLog(createLog(platform, partitioner, 1 - ownerId, "other"), checkpoint))
+                .contains("has a key of shardId=" + ownerId);
+    }
+
+    @Test
+    void restoresCompleteVersionFromCheckpoint() {
+        Platform platform = cluster.getServer(0).start();
+        var partitioner = new Partitioner(1, 1);
+        ShardLog log = createLog(platform, partitioner, 0, "writer");
+        assertThat(restoreLog(log, null)).isNull();
+        applyEntry(log, 1, List.of(), List.of(createWrite(1)));
+        var assignments = List.of(new VersionAssignment(0, 1, TERM, 7));
+        log.applyEntry(ShardEntry.decodeBytes(2, TERM, ShardEntry.encodeBytes(assignments, true, List.of())));
+
+        ShardLog restored = createLog(platform, partitioner, 0, "reader");
+        assertThat(restoreLog(restored, writeCheckpoint(platform, log))).isNull();
+        assertThat(restored.getCompleteVersion()).isEqualTo(7);
+        assertThat(countEdges(restored, 7)).isEqualTo(1);
+    }
+
+    /** The labels can read a chunk while the edge store is still being restored, when the replica ignores damage. */
+    @Test
+    void failsRestoreDuringWhichLabelFileIsFoundDamaged() {
+        Platform platform = cluster.getServer(0).start();
+        var partitioner = new Partitioner(1, 1);
+        ShardLog log = createLog(platform, partitioner, 0, "writer");
+        assertThat(restoreLog(log, null)).isNull();
+        log.getStages().getChunks().addChunks(1, 0, List.of(new byte[100]));
+        Directory checkpoint = writeCheckpoint(platform, log);
+        try (DiskFile file = checkpoint.openFile(new ChunkFile(1, 0, 1).getName())) {
+            file.write(file.getSize() / 2, ByteBuffer.wrap(new byte[] {1}));
+        }
+
+        ShardLog restored = createLog(platform, partitioner, 0, "reader");
+        List<String> damages = new ArrayList<>();
+        restored.restoreCheckpoint(checkpoint, damages::add);
+        cluster.getScheduler()
+                .runUntil(
+                        () -> restored.getStages().getChunks().findChunk(1, 0, () -> {}) != null || !damages.isEmpty(),
+                        TIMEOUT);
+
+        assertThat(damages).singleElement().asString().contains("label file");
+        assertThat(restored.isRestored()).isFalse();
+    }
+
+    private Directory writeCheckpoint(Platform platform, ShardLog log) {
+        Directory checkpoint = platform.dataDirectory().openDirectory("checkpoint");
+        var isWritten = new AtomicBoolean();
+        log.captureCheckpoint().writeTo(checkpoint, () -> isWritten.set(true));
+        assertThat(cluster.getScheduler().runUntil(isWritten::get, TIMEOUT)).isTrue();
+        return checkpoint;
+    }
+
+    private ShardLog openLog() {
+        ShardLog log = createLog(cluster.getServer(0).start(), new Partitioner(1, 1), 0, "scratch");
+        assertThat(restoreLog(log, null)).isNull();
+        return log;
+    }
+
+    /** Returns the damage, or null. */
+    private String restoreLog(ShardLog log, Directory checkpoint) {
+        List<String> damages = new ArrayList<>();
+        log.restoreCheckpoint(checkpoint, damages::add);
+        assertThat(cluster.getScheduler().runUntil(() -> !damages.isEmpty(), TIMEOUT))
+                .isTrue();
+        assertThat(log.isRestored()).isEqualTo(damages.getFirst() == null);
+        return damages.getFirst();
+    }
+
+    private static ShardLog createLog(Platform platform, Partitioner partitioner, int shardId, String scratchName) {
+        return new ShardLog(
+                new ServerContext(
+                        0,
+                        platform,
+                        ClusterSettings.createDefault(1, partitioner.getShardCount(), List.of()),
+                        partitioner,
+                        null,
+                        null,
+                        new long[0]),
+                shardId,
+                platform.dataDirectory().openDirectory(scratchName),
+                _ -> {},
+                _ -> {});
+    }
+
+    private static WriteBatch createWrite(int index) {
+        var edges = new ByteWriter();
+        new Edge(new byte[] {(byte) ('a' + index)}, new byte[] {'a'}, new byte[] {'t'}).encode(edges);
+        return new WriteBatch(WriteBatch.NO_LOOKUPS, Bytes.EMPTY, Bytes.wrap(edges), null);
+    }
+
+    private static void applyEntry(
+            ShardLog log, long index, List<VersionAssignment> assignments, List<WriteBatch> batches) {
+        log.applyEntry(ShardEntry.decodeBytes(index, TERM, ShardEntry.encodeBytes(assignments, false, batches)));
+    }
+
+    private long countEdges(ShardLog log, long version) {
+        List<Integer> counts = new ArrayList<>();
+        log.getEdgeStore()
+                .scanEdges(
+                        version,
+                        new byte[0],
+                        100,
+                        slice -> counts.add(slice.items().size()));
+        assertThat(cluster.getScheduler().runUntil(() -> !counts.isEmpty(), TIMEOUT))
+                .isTrue();
+        return counts.getFirst();
+    }
+}

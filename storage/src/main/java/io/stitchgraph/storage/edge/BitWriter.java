@@ -1,0 +1,46 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.platform.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growing sequence of bit fields, least significant bit first. Not thread-safe. */
+final class BitWriter {
+    /** A field of this width fits one 64-bit access at any bit offset. */
+    static final int MAX_WIDTH = 56;
+
+    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private byte[] array = new byte[256];
+    private int length;
+    private long pendingBits;
+    private int pendingWidth;
+
+    /** Returns at least MAX_WIDTH bits from bitOffset. The array must have 8 bytes from the byte of that bit. */
+    static long readBits(byte[] array, long bitOffset) {
+        return (long) LONG.get(array, (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+    }
+
+    /** value must have no bit above width, which is at most MAX_WIDTH. */
+    void writeBits(long value, int width) {
+        if (length > array.length - Long.BYTES) {
+            array = Arrays.copyOf(array, 2 * array.length);
+        }
+        long bits = pendingBits | value << pendingWidth;
+        int totalWidth = pendingWidth + width;
+        LONG.set(array, length, bits);
+        length += totalWidth >>> 3;
+        pendingBits = bits >>> (totalWidth & ~7);
+        pendingWidth = totalWidth & 7;
+    }
+
+    /** Appends the fields to output, padded to whole bytes and with a length prefix, and starts an empty sequence. */
+    void finishSequence(ByteWriter output) {
+        output.writeBytes(array, 0, length + Math.ceilDiv(pendingWidth, Byte.SIZE));
+        length = 0;
+        pendingBits = 0;
+        pendingWidth = 0;
+    }
+}

@@ -1,0 +1,38 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
+
+/**
+ * The values that the blocks of one run file refer to by index.
+ *
+ * @param versionPages the distinct values of {@code version >>> VERSION_PAGE_BITS}. A gap in the versions therefore
+ *     costs at most one more of them, whatever its length.
+ */
+record BlockDictionary(
+        List<KeyShape> sourceShapes, List<KeyShape> targetShapes, List<KeyShape> typeShapes, long[] versionPages) {
+    static final int VERSION_PAGE_BITS = 24;
+
+    void encode(ByteWriter writer) {
+        writer.writeList(sourceShapes, KeyShape::encode)
+                .writeList(targetShapes, KeyShape::encode)
+                .writeList(typeShapes, KeyShape::encode)
+                .writeVarint(versionPages.length);
+        for (long page : versionPages) {
+            writer.writeVarint(page);
+        }
+    }
+
+    static BlockDictionary decode(ByteReader reader) {
+        var dictionary = new BlockDictionary(
+                reader.readList(KeyShape::decode),
+                reader.readList(KeyShape::decode),
+                reader.readList(KeyShape::decode),
+                new long[reader.readLength()]);
+        for (int index = 0; index < dictionary.versionPages.length; index++) {
+            dictionary.versionPages[index] = reader.readVarint();
+        }
+        return dictionary;
+    }
+}

@@ -1,0 +1,12 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.platform.ByteReader;
+
+/** Gives access to the edges of one block of a run file at a time, in any order. Not thread-safe. */
+interface BlockReader {
+    /** Returns the number of edges in the verified block, whose array must have 8 bytes of padding. */
+    int loadBlock(ByteReader block);
+
+    /** Sets all fields of view. They are valid until the next call, which must pass the same view. */
+    void readEdge(int index, EdgeView view);
+}

@@ -1,0 +1,93 @@
+package io.stitchgraph.storage.edge;
+
+import static io.stitchgraph.storage.edge.BlockDictionary.VERSION_PAGE_BITS;
+
+import io.stitchgraph.platform.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+
+/**
+ * Encodes consecutive edges as the blocks of one run file. {@link PackedBlockReader} decodes them.
+ *
+ * <pre>
+ * block = optionalColumns:varint edgeCount:varint sourceCount:varint
+ *         sources:KeyColumn edgeCounts:IntColumn                          one row for each change of the source
+ *         targets:KeyColumn types:KeyColumn
+ *         versionPageIndexes:IntColumn versionOffsets:IntColumn           one row for each edge
+ * </pre>
+ *
+ * optionalColumns is 0. Each of its bits is reserved for a further column at the end, such as a flag for removals, so
+ * that adding one leaves the stored blocks valid. Nothing in a block or an index requires its edges to be distinct.
+ */
+final class BlockWriter {
+    private final KeyColumnWriter sources = new KeyColumnWriter(/* hasFewValues= */ false);
+    private final KeyColumnWriter targets = new KeyColumnWriter(/* hasFewValues= */ false);
+    private final KeyColumnWriter types = new KeyColumnWriter(/* hasFewValues= */ true);
+    private final IntColumn.Writer edgeCounts = new IntColumn.Writer();
+    private final IntColumn.Writer versionPageIndexes = new IntColumn.Writer();
+    private final IntColumn.Writer versionOffsets = new IntColumn.Writer();
+    private final Long2IntLinkedOpenHashMap indexesByVersionPage = new Long2IntLinkedOpenHashMap();
+    private final ByteWriter lastSource = new ByteWriter();
+    private int edgeCount;
+    private int sourceCount;
+    private int sourceStartIndex;
+    private int keyBytes;
+
+    BlockWriter() {
+        indexesByVersionPage.defaultReturnValue(-1);
+    }
+
+    /** Returns a measure of the work of decoding the block: its edge count plus the length of its stored keys. */
+    int getByteCount() {
+        return edgeCount + keyBytes;
+    }
+
+    void addEdge(EdgeView edge) {
+        if (edgeCount == 0 || !edge.hasSource(lastSource.getArray(), 0, lastSource.getLength())) {
+            finishSource();
+            sourceCount++;
+            sources.addKey(edge.array, edge.sourceOffset, edge.sourceLength);
+            lastSource.truncate(0);
+            lastSource.writeRaw(edge.array, edge.sourceOffset, edge.sourceLength);
+            keyBytes += edge.sourceLength;
+        }
+        targets.addKey(edge.array, edge.targetOffset, edge.targetLength);
+        types.addKey(edge.array, edge.typeOffset, edge.typeLength);
+        int newIndex = indexesByVersionPage.size();
+        int pageIndex = indexesByVersionPage.putIfAbsent(edge.version >>> VERSION_PAGE_BITS, newIndex);
+        versionPageIndexes.addValue(pageIndex < 0 ? newIndex : pageIndex);
+        versionOffsets.addValue((int) edge.version & ((1 << VERSION_PAGE_BITS) - 1));
+        keyBytes += edge.targetLength;
+        edgeCount++;
+    }
+
+    /** Appends the block, which must have an edge, to output and starts an empty one. */
+    void finishBlock(ByteWriter output) {
+        finishSource();
+        output.writeVarint(0).writeVarint(edgeCount).writeVarint(sourceCount);
+        sources.finishColumn(output);
+        edgeCounts.finishColumn(output);
+        targets.finishColumn(output);
+        types.finishColumn(output);
+        versionPageIndexes.finishColumn(output);
+        versionOffsets.finishColumn(output);
+        edgeCount = 0;
+        sourceCount = 0;
+        sourceStartIndex = 0;
+        keyBytes = 0;
+    }
+
+    BlockDictionary createDictionary() {
+        return new BlockDictionary(
+                sources.listShapes(),
+                targets.listShapes(),
+                types.listShapes(),
+                indexesByVersionPage.keySet().toLongArray());
+    }
+
+    private void finishSource() {
+        if (edgeCount > 0) {
+            edgeCounts.addValue(edgeCount - sourceStartIndex);
+            sourceStartIndex = edgeCount;
+        }
+    }
+}

@@ -1,0 +1,378 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.FileChecksums;
+import io.stitchgraph.platform.Platform;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard replica's distinct edges, each with the lowest version that it was added with: a log-structured merge tree
+ * of sorted immutable runs. It has no log of its own, so only checkpoints are durable.
+ *
+ * <p>A <em>stage</em> holds edges that have no version yet, and that only its own snapshots show. A checkpoint may have
+ * a later state of the stages than at its capture. Repeating the calls since the capture then leads to the same
+ * content, provided that no edge is added to a stage after its commit or drop.
+ *
+ * <p>All methods and callbacks run on the event loop, and their cost there does not depend on the number of edges. A
+ * callback never runs within the call that received it. Every byte from a file is verified before it is served or
+ * merged. After damage has been found, reads fail and merges stop until the next restore.
+ */
+public final class EdgeStore implements AutoCloseable {
+    public static final int MAX_SOURCE_COUNT = 1024;
+
+    private final StoreContext context;
+    private final Consumer<String> onCorruption;
+    private TaskScope scope;
+    private StoreContent content;
+    private BooleanSupplier isCheckpointInTransfer = () -> false;
+    private boolean hasRestored;
+    private boolean isClosed;
+
+    /**
+     * Creates a store whose first call must be {@link #restoreCheckpoint}.
+     *
+     * @param workDirectory scratch space for this store alone, on the file system of the checkpoints
+     * @param checkpointBytes the log bytes between checkpoints, which the size of small files follows
+     * @param onCorruption receives the first damage that is found after each successful restore
+     */
+    public EdgeStore(
+            Platform platform,
+            Directory workDirectory,
+            Partitioner partitioner,
+            int checkpointBytes,
+            Consumer<String> onCorruption) {
+        this(platform, workDirectory, Checkpoints.MANIFEST_NAME, partitioner, checkpointBytes, onCorruption);
+    }
+
+    /** Creates a further store for the same checkpoint directories, in which manifestName lists its files. */
+    public EdgeStore(
+            Platform platform,
+            Directory workDirectory,
+            String manifestName,
+            Partitioner partitioner,
+            int checkpointBytes,
+            Consumer<String> onCorruption) {
+        this(
+                new StoreContext(
+                        platform, workDirectory, manifestName, partitioner, StoreLimits.createFor(checkpointBytes)),
+                onCorruption);
+    }
+
+    EdgeStore(StoreContext context, Consumer<String> onCorruption) {
+        this.context = context;
+        this.onCorruption = onCorruption;
+        scope = new TaskScope(context.loop, this::handleDamage);
+        content = createContent(scope);
+    }
+
+    /**
+     * Replaces all content by that of checkpoint, or by nothing if it is null. Edges that are added after this call are
+     * kept. Must not be called during a checkpoint write, and checkpoint must exist until onDone.
+     *
+     * <p>The first restore is a restart, and verifies a bounded part of the runs. A later one takes a peer's files, so
+     * it verifies every block, except in the runs that the store already uses and has found no damage in.
+     *
+     * @param onDone receives null, or a description of the damage in checkpoint; reads fail until a restore succeeds
+     */
+    public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
+        requireOpen();
+        Set<String> usedNames = content.listFiles().stream()
+                .filter(_ -> !scope.isDamaged())
+                .map(file -> file.descriptor.name())
+                .collect(Collectors.toSet());
+        Predicate<String> isReceived = hasRestored ? name -> !usedNames.contains(name) : _ -> false;
+        hasRestored = true;
+        content.closeFiles();
+        var newScope = new TaskScope(context.loop, this::handleDamage);
+        StoreContent newContent = createContent(newScope);
+        scope = newScope;
+        content = newContent;
+        context.runAfterPendingTasks(() -> {
+            try {
+                Checkpoints.Content restored = newScope.isCancelled()
+                        ? Checkpoints.Content.createEmpty()
+                        : replaceFiles(checkpoint, isReceived);
+                context.loop.execute(() -> {
+                    if (newScope.isCancelled()) {
+                        context.mergeWorker.execute(() -> restored.listFiles().forEach(RunFile::closeFile));
+                    } else {
+                        newContent.loadRuns(restored);
+                    }
+                    onDone.accept(null);
+                });
+            } catch (CorruptDataException damage) {
+                context.loop.execute(() -> onDone.accept(String.valueOf(damage.getMessage())));
+            } catch (UncheckedIOException failure) {
+                // The caller may delete the directories of a restore that it has abandoned.
+                if (!newScope.isCancelled()) {
+                    throw failure;
+                }
+                context.loop.execute(() -> onDone.accept(null));
+            }
+        });
+    }
+
+    /** Adds the concatenated {@link io.stitchgraph.core.Edge#encode} records in a range of array, which is retained. */
+    public void addEdges(long version, byte[] array, int offset, int length) {
+        requireOpen();
+        Objects.checkFromIndexSize(offset, length, array.length);
+        if (length > 0) {
+            content.addEdges(version, array, offset, length);
+        }
+    }
+
+    /** Like {@link #addEdges}, to a stage that is created if it does not exist. Requires a completed restore. */
+    public void addStagedEdges(long stageId, byte[] array, int offset, int length) {
+        requireLoaded();
+        Objects.checkFromIndexSize(offset, length, array.length);
+        if (length > 0) {
+            content.addStagedEdges(stageId, array, offset, length);
+        }
+    }
+
+    /** Adds all edges of a stage with version, without rewriting them, and removes the stage, if it exists. */
+    public void commitStage(long stageId, long version) {
+        requireLoaded();
+        content.commitStage(stageId, version);
+    }
+
+    /** Removes a stage with its edges, if it exists. */
+    public void dropStage(long stageId) {
+        requireLoaded();
+        content.dropStage(stageId);
+    }
+
+    /** Returns whether damage has been found since the last restore began. */
+    public boolean isDamaged() {
+        return scope.isDamaged();
+    }
+
+    /** Returns the ids of the stages in ascending order. */
+    public List<Long> listStages() {
+        return content.listStages();
+    }
+
+    /** Returns the edges of version that have been added so far, or null if the store cannot be read. */
+    public @Nullable EdgeSnapshot openSnapshot(long version) {
+        return isReadable() ? content.openSnapshot(version) : null;
+    }
+
+    /** Returns the edges of a stage, which are none if it does not exist, or null if the store cannot be read. */
+    public @Nullable EdgeSnapshot openStageSnapshot(long stageId) {
+        return isReadable() ? content.openStageSnapshot(stageId) : null;
+    }
+
+    /** Returns whether the last checkpoint pins so many replaced files that a merge will soon wait for the next one. */
+    public boolean needsCheckpoint() {
+        return content.needsCheckpoint();
+    }
+
+    /** Postpones full merges while isInTransfer is true, because an older checkpoint would pin all their inputs. */
+    public void watchCheckpointTransfers(BooleanSupplier isInTransfer) {
+        isCheckpointInTransfer = isInTransfer;
+    }
+
+    /**
+     * Returns a function that fills a directory with synced, immutable files and then runs its second argument, unless
+     * the store is closed first. The files hold exactly the edges that were added before that function was called, so
+     * at least those added before this call. The names of the large files start with "shared-" and identify their
+     * content across replicas and restarts. If damage has been reported by then, the directory may be incomplete.
+     */
+    public BiConsumer<Directory, Runnable> captureCheckpoint() {
+        StoreContent capturedContent = content;
+        if (!capturedContent.isLoaded()) {
+            throw new IllegalStateException("captureCheckpoint requires a completed restoreCheckpoint");
+        }
+        return (directory, onDone) -> {
+            requireOpen();
+            if (content != capturedContent) {
+                throw new IllegalStateException("restoreCheckpoint was called after captureCheckpoint");
+            }
+            capturedContent.writeCheckpoint(directory, onDone);
+        };
+    }
+
+    /** Like {@link #scanEdges}, for the edges of at most {@link #MAX_SOURCE_COUNT} sources, given in any order. */
+    public void readEdges(
+            List<byte[]> sources,
+            long version,
+            byte[] position,
+            int limit,
+            Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        if (sources.size() > MAX_SOURCE_COUNT) {
+            throw new IllegalArgumentException("sourceCount=" + sources.size() + " exceeds " + MAX_SOURCE_COUNT);
+        }
+        List<byte[]> sourcesCopy = List.copyOf(sources);
+        submitQuery(
+                position,
+                limit,
+                start -> content.createQuery(version, start, limit),
+                query -> query.readEdges(sourcesCopy),
+                callback);
+    }
+
+    /**
+     * Lists up to limit of the edges that were added before this call and whose first version is at most version. The
+     * order depends only on the edges, so a position is valid on every replica. The work per call is bounded, so a
+     * slice that is not the last may be short or empty.
+     *
+     * @param position empty, or the nextPosition of the previous slice
+     * @param callback receives null if the store is damaged, is restored or is closed before the read completes
+     * @throws CorruptDataException if position is malformed
+     */
+    public void scanEdges(long version, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        submitQuery(
+                position, limit, start -> content.createQuery(version, start, limit), EdgeQuery::scanEdges, callback);
+    }
+
+    /** Like {@link #scanEdges}, for the edges of a stage, which have version 0. */
+    public void scanStagedEdges(
+            long stageId, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        submitQuery(
+                position,
+                limit,
+                start -> content.createStageQuery(stageId, start, limit),
+                EdgeQuery::scanEdges,
+                callback);
+    }
+
+    /** Returns the checksums of the bytes that this store has written to its current runs, by file name. */
+    public Map<String, FileChecksums> getWrittenChecksums() {
+        Map<String, FileChecksums> checksumsByName = new HashMap<>();
+        for (RunFile file : content.listFiles()) {
+            FileChecksums checksums = file.getWrittenChecksums();
+            if (checksums != null) {
+                checksumsByName.put(file.descriptor.name(), checksums);
+            }
+        }
+        return checksumsByName;
+    }
+
+    /**
+     * Tests the filters in memory, and returns null unless edge is probably in a run file. Recent edges are not, and
+     * after a restore the filters take some time to load. The hashes are those of the edge's keys.
+     */
+    public @Nullable EdgeProbe createProbe(Edge edge, long sourceHash, long targetHash) {
+        List<FileRun> runs = content.listReadableRuns();
+        return scope.isDamaged() || runs.isEmpty()
+                ? null
+                : EdgeProbe.create(edge, sourceHash, targetHash, runs, context.partitioner);
+    }
+
+    /** Completes probes that were created in this loop task. If the store fails, some stay without a version. */
+    public void readProbes(List<EdgeProbe> probes, Runnable onDone) {
+        scope.submitTask(
+                context.readWorker,
+                () -> {
+                    probes.forEach(EdgeProbe::readRuns);
+                    return probes;
+                },
+                _ -> onDone.run(),
+                onDone);
+    }
+
+    /** Returns the added bytes that are not in files yet, plus a penalty for overdue merges, without the stages. */
+    public long getBacklogBytes() {
+        return content.getBacklogBytes();
+    }
+
+    /** Like {@link #getBacklogBytes}, for the stages. Their writers should wait above 96 MiB. */
+    public long getStageBacklogBytes() {
+        return content.getStageBacklogBytes();
+    }
+
+    /** Returns the size of the complete run files, with the replaced ones that the last checkpoint or a snapshot pins. */
+    public long getDiskBytes() {
+        return content.getRunBytes() + content.getPinnedBytes();
+    }
+
+    /** Stops all work and closes the files in the background. The caller may then delete workDirectory. */
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            content.closeFiles();
+        }
+    }
+
+    /** Runs task on the loop once the disk work that was in progress at {@link #close} has ended. */
+    public void runAfterClose(Runnable task) {
+        context.runAfterPendingTasks(() -> context.loop.execute(task));
+    }
+
+    /** Returns how many runs a read consults. */
+    int getRunCount() {
+        return content.listReadableRuns().size();
+    }
+
+    private StoreContent createContent(TaskScope contentScope) {
+        return new StoreContent(context, contentScope, () -> isCheckpointInTransfer.getAsBoolean());
+    }
+
+    /** The change stops the merges, which releases the server's permit. */
+    private void handleDamage(String reason) {
+        content.handleChange(List.of());
+        onCorruption.accept(reason);
+    }
+
+    private boolean isReadable() {
+        return !isClosed && content.isLoaded() && !scope.isDamaged();
+    }
+
+    private Checkpoints.Content replaceFiles(@Nullable Directory checkpoint, Predicate<String> isReceived) {
+        context.workDirectory.listNames().forEach(context.workDirectory::deleteEntry);
+        return checkpoint == null
+                ? Checkpoints.Content.createEmpty()
+                : Checkpoints.openCheckpoint(context, checkpoint, isReceived);
+    }
+
+    private void submitQuery(
+            byte[] position,
+            int limit,
+            Function<EdgeView, EdgeQuery> createQuery,
+            Function<EdgeQuery, Slice<VersionedEdge>> read,
+            Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        if (limit < 1) {
+            throw new IllegalArgumentException("limit=" + limit + " must be at least 1");
+        }
+        EdgeView start = Positions.decodePosition(position);
+        Runnable onFailure = () -> callback.accept(null);
+        if (!isReadable()) {
+            context.loop.execute(onFailure);
+            return;
+        }
+        // It reaches the worker in this loop task, before one of its files can be retired.
+        EdgeQuery query = createQuery.apply(start);
+        scope.submitTask(context.readWorker, () -> read.apply(query), callback, onFailure);
+    }
+
+    private void requireLoaded() {
+        requireOpen();
+        if (!content.isLoaded()) {
+            throw new IllegalStateException("a change of a stage requires a completed restoreCheckpoint");
+        }
+    }
+
+    private void requireOpen() {
+        if (isClosed) {
+            throw new IllegalStateException("the edge store is closed");
+        }
+    }
+}

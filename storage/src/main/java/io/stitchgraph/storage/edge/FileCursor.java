@@ -1,0 +1,101 @@
+package io.stitchgraph.storage.edge;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.storage.file.ReadBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over a {@link FileRun}. It reads no block whose versions or sort keys all exceed their limit. */
+final class FileCursor extends RunCursor {
+    private record OpenFile(int fileIndex, ReadBuffer buffer, BlockReader reader) {}
+
+    private final FileRun run;
+    private final int readAheadBytes;
+    private final long maxStoredVersion;
+    private final Partitioner partitioner;
+    private @Nullable OpenFile openFile;
+    private long maxSortKey = Long.MAX_VALUE;
+    private int loadedBlockIndex;
+    private int edgeCount;
+    private int nextFileIndex;
+    private int nextBlockIndex;
+    private int nextEdgeIndex;
+
+    FileCursor(FileRun run, int readAheadBytes, long maxVersion, Partitioner partitioner) {
+        this.run = run;
+        this.readAheadBytes = readAheadBytes;
+        this.partitioner = partitioner;
+        maxStoredVersion = maxVersion - run.versionOffset;
+    }
+
+    @Override
+    boolean advanceEdge() {
+        if (nextEdgeIndex == edgeCount && !loadNextBlock()) {
+            return false;
+        }
+        readEdge(nextEdgeIndex++);
+        return true;
+    }
+
+    @Override
+    boolean seekEdge(EdgeView bound, long newMaxSortKey) {
+        maxSortKey = newMaxSortKey;
+        nextEdgeIndex = edgeCount;
+        nextFileIndex = run.findFileIndex(bound.sortKey);
+        if (nextFileIndex < run.files.size()) {
+            long[] firstKeys = run.files.get(nextFileIndex).index.firstKeys();
+            nextBlockIndex = Math.max(0, countLowerKeys(firstKeys, firstKeys.length, bound.sortKey) - 1);
+        }
+        while (loadNextBlock()) {
+            for (int high = edgeCount; nextEdgeIndex < high; ) {
+                int middle = (nextEdgeIndex + high) >>> 1;
+                readEdge(middle);
+                if (compareEdge(bound) < 0) {
+                    nextEdgeIndex = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            if (nextEdgeIndex < edgeCount) {
+                return advanceEdge();
+            }
+        }
+        return false;
+    }
+
+    private void readEdge(int index) {
+        requireNonNull(openFile).reader().readEdge(index, this);
+        version += run.versionOffset;
+    }
+
+    private boolean loadNextBlock() {
+        for (; nextFileIndex < run.files.size(); nextFileIndex++, nextBlockIndex = 0) {
+            RunFile file = run.files.get(nextFileIndex);
+            RunIndex index = file.index;
+            for (; file.minVersion <= maxStoredVersion && nextBlockIndex < index.getBlockCount(); nextBlockIndex++) {
+                if (index.firstKeys()[nextBlockIndex] > maxSortKey) {
+                    return false;
+                }
+                if (index.minVersions()[nextBlockIndex] <= maxStoredVersion) {
+                    loadBlock(file, nextBlockIndex++);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void loadBlock(RunFile file, int blockIndex) {
+        if (openFile == null || openFile.fileIndex() != nextFileIndex) {
+            openFile = new OpenFile(
+                    nextFileIndex, file.createBuffer(readAheadBytes), file.index.createBlockReader(partitioner));
+            loadedBlockIndex = -1;
+        }
+        if (blockIndex != loadedBlockIndex) {
+            edgeCount = openFile.reader().loadBlock(file.readBlock(openFile.buffer(), blockIndex));
+            loadedBlockIndex = blockIndex;
+        }
+        nextEdgeIndex = 0;
+    }
+}

@@ -1,0 +1,66 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * Reads one block's values of a field that is never negative. They are stored as offsets from their minimum, with the
+ * width that the largest needs, so equal values take no bits: {@code column = minimum:varint width:byte [offsets:bytes]}.
+ */
+final class IntColumn {
+    private byte[] array = EdgeView.EMPTY;
+    private long startBit;
+    private int minimum;
+    private int width;
+    private int mask;
+
+    /** Consumes a column. The array of reader must have 8 bytes of padding, and must not change while this is in use. */
+    void loadColumn(ByteReader reader) {
+        array = reader.getArray();
+        minimum = reader.readVarint32();
+        width = reader.readByte();
+        mask = (1 << width) - 1;
+        startBit = (long) Byte.SIZE * reader.skipBytes(width == 0 ? 0 : reader.readLength());
+    }
+
+    /** Returns an upper bound of the values. */
+    int getMaxValue() {
+        return minimum + mask;
+    }
+
+    int getValue(int index) {
+        return width == 0
+                ? minimum
+                : minimum + ((int) BitWriter.readBits(array, startBit + (long) index * width) & mask);
+    }
+
+    /** Collects the values of one block after another. */
+    static final class Writer {
+        private final IntArrayList values = new IntArrayList();
+        private final BitWriter offsets = new BitWriter();
+        private int minimum = Integer.MAX_VALUE;
+        private int maximum;
+
+        void addValue(int value) {
+            values.add(value);
+            minimum = Math.min(minimum, value);
+            maximum = Math.max(maximum, value);
+        }
+
+        /** Requires at least one value. */
+        void finishColumn(ByteWriter output) {
+            int width = Integer.SIZE - Integer.numberOfLeadingZeros(maximum - minimum);
+            output.writeVarint(minimum).writeByte(width);
+            if (width > 0) {
+                for (int index = 0; index < values.size(); index++) {
+                    offsets.writeBits(values.getInt(index) - minimum, width);
+                }
+                offsets.finishSequence(output);
+            }
+            values.clear();
+            minimum = Integer.MAX_VALUE;
+            maximum = 0;
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.platform.EventLoop;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads one flush or merge over time, because a sync of the write-ahead log waits for whatever else the disk is
+ * writing. The job may write in proportion to the edges that the store receives meanwhile, so it keeps up with any
+ * load, plus a minimum rate. Owned by the event loop. journal/background-io.md
+ * has the measurements.
+ */
+final class JobPacer {
+    static final int WRITTEN_BYTES_PER_ADDED_BYTE = 2;
+    static final int MIN_STEPS_PER_SECOND = 16;
+
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final EventLoop loop;
+    private final int stepBytes;
+    private final long startNanos;
+    private final LongSupplier addedBytes;
+    private final long startAddedBytes;
+    private final BooleanSupplier isEnabled;
+    private long stepCount;
+    private EventLoop.@Nullable Timer timer;
+
+    /**
+     * @param addedBytes the bytes that the store has received so far
+     * @param isEnabled whether the job is limited at this time
+     */
+    JobPacer(EventLoop loop, int stepBytes, LongSupplier addedBytes, BooleanSupplier isEnabled) {
+        this.loop = loop;
+        this.stepBytes = stepBytes;
+        startNanos = loop.getNanoTime();
+        this.addedBytes = addedBytes;
+        startAddedBytes = addedBytes.getAsLong();
+        this.isEnabled = isEnabled;
+    }
+
+    /** Runs step once it is due, which may be now. */
+    void runWhenDue(Runnable step) {
+        if (isAheadOfSchedule()) {
+            timer = loop.schedule(POLL_NANOS, () -> runWhenDue(step));
+        } else {
+            stepCount++;
+            step.run();
+        }
+    }
+
+    /** Drops the step that is waiting, if there is one. */
+    void cancelStep() {
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+
+    /** Returns whether the next step would have to wait. */
+    boolean isAheadOfSchedule() {
+        long dueStepCount = WRITTEN_BYTES_PER_ADDED_BYTE * (addedBytes.getAsLong() - startAddedBytes) / stepBytes
+                + (loop.getNanoTime() - startNanos) / (TimeUnit.SECONDS.toNanos(1) / MIN_STEPS_PER_SECOND);
+        return stepCount > dueStepCount && isEnabled.getAsBoolean();
+    }
+}

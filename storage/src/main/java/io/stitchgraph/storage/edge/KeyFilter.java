@@ -1,0 +1,135 @@
+package io.stitchgraph.storage.edge;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.Memory;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A Bloom filter of the sort keys or the source hashes of one run file, with all bits of a key in one word. Each
+ * partition of consecutive keys has its own words, so the builder needs no count in advance, works in the cache, and
+ * treats a hub like any other source. Immutable.
+ */
+final class KeyFilter {
+    private static final int KEYS_PER_PARTITION = 16_384;
+    private static final int MASK_BIT_COUNT = 5;
+
+    private final long[] firstKeys;
+    /** The index of each partition's first word, and then the number of words. */
+    private final int[] wordIndexes;
+
+    private final MemorySegment words;
+
+    private KeyFilter(long[] firstKeys, int[] wordIndexes, Memory memory) {
+        this.firstKeys = firstKeys;
+        this.wordIndexes = wordIndexes;
+        words = memory.allocateUnshared((long) wordIndexes[firstKeys.length] * Long.BYTES);
+    }
+
+    static KeyFilter decode(ByteReader reader, Memory memory) {
+        var firstKeys = new long[reader.readLength()];
+        var wordIndexes = new int[firstKeys.length + 1];
+        for (int index = 0; index < firstKeys.length; index++) {
+            firstKeys[index] = reader.readLong();
+            wordIndexes[index + 1] = reader.readVarint32();
+        }
+        var filter = new KeyFilter(firstKeys, wordIndexes, memory);
+        for (int index = 0; index < wordIndexes[firstKeys.length]; index++) {
+            filter.words.setAtIndex(JAVA_LONG, index, reader.readLong());
+        }
+        return filter;
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeVarint(firstKeys.length);
+        for (int index = 0; index < firstKeys.length; index++) {
+            writer.writeLong(firstKeys[index]).writeVarint(wordIndexes[index + 1]);
+        }
+        for (int index = 0; index < wordIndexes[firstKeys.length]; index++) {
+            writer.writeLong(words.getAtIndex(JAVA_LONG, index));
+        }
+    }
+
+    boolean mayContainKey(long key) {
+        int match = Arrays.binarySearch(firstKeys, key);
+        int partition = match >= 0 ? match : -match - 2;
+        if (partition < 0) {
+            return false;
+        }
+        long hash = HashCommon.murmurHash3(key);
+        long mask = computeMask(hash);
+        int start = wordIndexes[partition];
+        return (words.getAtIndex(JAVA_LONG, start + selectWord(hash, wordIndexes[partition + 1] - start)) & mask)
+                == mask;
+    }
+
+    private static int selectWord(long hash, int wordCount) {
+        return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
+    }
+
+    private static long computeMask(long hash) {
+        long mask = 0;
+        for (int index = 0; index < MASK_BIT_COUNT; index++) {
+            mask |= 1L << (hash >>> (6 * index)); // A long shift uses the low 6 bits of its distance.
+        }
+        return mask;
+    }
+
+    /** Receives distinct keys in ascending order. */
+    static final class Builder {
+        private final int bitsPerKey;
+        private final LongArrayList pendingKeys = new LongArrayList();
+        private final LongArrayList firstKeys = new LongArrayList();
+        private final IntArrayList wordIndexes = IntArrayList.of(0);
+        private final List<long[]> partitions = new ArrayList<>();
+
+        /** With 12 bitsPerKey the filter accepts about 1% of the absent keys, and with 10 about 2%. */
+        Builder(int bitsPerKey) {
+            this.bitsPerKey = bitsPerKey;
+        }
+
+        void addKey(long key) {
+            if (pendingKeys.size() == KEYS_PER_PARTITION) {
+                finishPartition();
+            }
+            pendingKeys.add(key);
+        }
+
+        /** Returns the size of the finished partitions. */
+        long getByteCount() {
+            return (long) wordIndexes.topInt() * Long.BYTES;
+        }
+
+        /** Requires at least one key. */
+        KeyFilter build(Memory memory) {
+            finishPartition();
+            var filter = new KeyFilter(firstKeys.toLongArray(), wordIndexes.toIntArray(), memory);
+            for (int index = 0; index < partitions.size(); index++) {
+                long[] words = partitions.get(index);
+                MemorySegment.copy(
+                        words, 0, filter.words, JAVA_LONG, (long) wordIndexes.getInt(index) * Long.BYTES, words.length);
+            }
+            return filter;
+        }
+
+        private void finishPartition() {
+            var words = new long[Math.ceilDiv(pendingKeys.size() * bitsPerKey, Long.SIZE)];
+            for (int index = 0; index < pendingKeys.size(); index++) {
+                long hash = HashCommon.murmurHash3(pendingKeys.getLong(index));
+                words[selectWord(hash, words.length)] |= computeMask(hash);
+            }
+            partitions.add(words);
+            firstKeys.add(pendingKeys.getLong(0));
+            wordIndexes.add(wordIndexes.topInt() + words.length);
+            pendingKeys.clear();
+        }
+    }
+}

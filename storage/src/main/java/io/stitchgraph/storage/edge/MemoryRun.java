@@ -1,0 +1,61 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.platform.ByteReader;
+
+/**
+ * A run on the heap. A merge reads only entries, one memory stream per run, so that the hardware prefetcher keeps up.
+ *
+ * @param versionOffset is added to the versions in entries
+ * @param sortKeys each edge's sort key, for seeking
+ * @param offsets each edge's offset in entries, and then the end of the last one
+ * @param entries for each edge, the sort key and the version as longs and then the encoded record
+ */
+record MemoryRun(int edgeCount, long versionOffset, SourceFilter filter, long[] sortKeys, int[] offsets, byte[] entries)
+        implements Run {
+    static final int ENTRY_HEADER_BYTES = 2 * Long.BYTES;
+
+    @Override
+    public boolean mayContainSource(int sourceHash) {
+        return filter.mayContainSource(sourceHash);
+    }
+
+    @Override
+    public RunCursor openCursor(int readAheadBytes, long maxVersion) {
+        return new Cursor();
+    }
+
+    @Override
+    public Run shiftVersions(long offset) {
+        return new MemoryRun(edgeCount, versionOffset + offset, filter, sortKeys, offsets, entries);
+    }
+
+    private final class Cursor extends RunCursor {
+        private ByteReader reader = openReader(0);
+
+        @Override
+        boolean advanceEdge() {
+            if (!reader.hasRemaining()) {
+                return false;
+            }
+            sortKey = reader.readLong();
+            version = reader.readLong() + versionOffset;
+            parseRecord(reader);
+            return true;
+        }
+
+        private ByteReader openReader(int index) {
+            return new ByteReader(entries, offsets[index], offsets[edgeCount] - offsets[index]);
+        }
+
+        @Override
+        boolean seekEdge(EdgeView bound, long maxSortKey) {
+            reader = openReader(countLowerKeys(sortKeys, edgeCount, bound.sortKey));
+            while (advanceEdge()) {
+                if (compareEdge(bound) >= 0) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.core.Partitioner;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the edges of a flush that a run already has with the same or a lower version, so that repeats take no disk
+ * space and cause no merge. An edge that it does not reach is written, which is harmless. Used by one serial worker.
+ */
+final class RepeatScan {
+    private static final int STEP_EDGE_COUNT = 4096;
+    /** The scan ends below one repeat in this many edges, where the filters' false positives cost more than it saves. */
+    private static final int MAX_EDGES_PER_REPEAT = 32;
+
+    private final List<Chunk> chunks;
+    private final Partitioner partitioner;
+    private final BitSet repeatIndexes = new BitSet();
+    private @Nullable MergeIterator edges;
+    private int edgeCount;
+    private int repeatCount;
+    private boolean hasReachedEnd;
+
+    RepeatScan(List<Chunk> chunks, Partitioner partitioner) {
+        this.chunks = chunks;
+        this.partitioner = partitioner;
+    }
+
+    /** Returns the indexes of the repeats among the distinct edges of the chunks, in their order. */
+    BitSet getRepeatIndexes() {
+        return repeatIndexes;
+    }
+
+    boolean hasOnlyRepeats() {
+        return hasReachedEnd && repeatCount == edgeCount;
+    }
+
+    /** Looks up the next edges in runs, and returns whether another step is worthwhile. */
+    boolean scanStep(List<FileRun> runs) {
+        if (edges == null) {
+            edges = MergeIterator.openRuns(
+                    chunks.stream().map(chunk -> chunk.sortEdges(partitioner)).toList(),
+                    EdgeView.createLowerBound(Integer.MIN_VALUE),
+                    Long.MAX_VALUE,
+                    0);
+        }
+        FileRun[] largestFirst = runs.stream()
+                .sorted(Comparator.comparingLong(run -> -run.fileBytes))
+                .toArray(FileRun[]::new);
+        var cursors = new RunCursor[largestFirst.length];
+        Arrays.setAll(cursors, index -> largestFirst[index].openCursor(0, Long.MAX_VALUE));
+        for (int count = 0; count < STEP_EDGE_COUNT; count++, edgeCount++) {
+            EdgeView edge = edges.readNextEdge();
+            if (edge == null) {
+                hasReachedEnd = true;
+                return false;
+            }
+            for (int index = 0; index < cursors.length; index++) {
+                if (largestFirst[index].mayContainEdge(edge.sortKey)
+                        && cursors[index].findEdge(edge)
+                        && cursors[index].version <= edge.version) {
+                    repeatIndexes.set(edgeCount);
+                    repeatCount++;
+                    break;
+                }
+            }
+        }
+        return (long) repeatCount * MAX_EDGES_PER_REPEAT >= edgeCount;
+    }
+}

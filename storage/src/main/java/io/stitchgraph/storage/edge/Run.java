@@ -1,0 +1,15 @@
+package io.stitchgraph.storage.edge;
+
+/** An immutable sequence of distinct edges in the order of {@link EdgeView}. Thread-safe. */
+interface Run {
+    boolean mayContainSource(int sourceHash);
+
+    /**
+     * Opens a cursor that reads at least readAheadBytes whenever it reads from disk. It may omit edges whose version
+     * exceeds maxVersion.
+     */
+    RunCursor openCursor(int readAheadBytes, long maxVersion);
+
+    /** Returns the same edges with versionOffset added to their versions. */
+    Run shiftVersions(long versionOffset);
+}

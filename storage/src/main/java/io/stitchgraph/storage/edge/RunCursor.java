@@ -1,0 +1,34 @@
+package io.stitchgraph.storage.edge;
+
+/**
+ * Iterates over one run. It views an edge while the last call returned true, and starts before the first edge. Both
+ * methods throw {@link io.stitchgraph.platform.CorruptDataException} before they would expose damaged bytes.
+ */
+abstract class RunCursor extends EdgeView {
+    abstract boolean advanceEdge();
+
+    /**
+     * Moves to the first edge that does not precede bound. Until the next seek, the cursor may end at any edge whose
+     * sort key exceeds maxSortKey.
+     */
+    abstract boolean seekEdge(EdgeView bound, long maxSortKey);
+
+    /** Returns whether the run has edge, which the cursor then views. */
+    final boolean findEdge(EdgeView edge) {
+        return seekEdge(edge, edge.sortKey) && compareEdge(edge) == 0;
+    }
+
+    /** Returns how many of the ascending sortKeys[0, count) are less than sortKey. */
+    static int countLowerKeys(long[] sortKeys, int count, long sortKey) {
+        int low = 0;
+        for (int high = count; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (sortKeys[middle] < sortKey) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

@@ -1,0 +1,61 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.FileChecksums;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The file that lists an edge store's runs in a checkpoint. Calls block.
+ *
+ * <pre>
+ * manifest = runs stageCount:varint (stageId:varint runs)*
+ * runs     = list of (versionOffset:varint list of RunFile.Descriptor)
+ * </pre>
+ */
+record RunManifest(List<RunEntry> runs, SortedMap<Long, List<RunEntry>> runsByStageId, boolean isLegacy) {
+    /** A manifest of release 0.3.0 is a list of files, each of which is a run. */
+    private static final int LEGACY_FORMAT_VERSION = 1;
+
+    private static final int FORMAT_VERSION = 2;
+
+    record RunEntry(long versionOffset, List<RunFile.Descriptor> files) {
+        private static RunEntry decode(ByteReader reader) {
+            return new RunEntry(reader.readVarint(), reader.readList(RunFile.Descriptor::decode));
+        }
+
+        private static RunEntry decodeLegacy(ByteReader reader) {
+            return new RunEntry(0, List.of(RunFile.Descriptor.decodeFields(RunFile.LEGACY_FORMAT_VERSION, reader)));
+        }
+
+        private void encode(ByteWriter writer) {
+            writer.writeVarint(versionOffset).writeList(files, RunFile.Descriptor::encode);
+        }
+    }
+
+    static RunManifest readFile(Directory checkpoint, String name) {
+        CheckedFiles.Content content = CheckedFiles.readFile(checkpoint, name, LEGACY_FORMAT_VERSION, FORMAT_VERSION);
+        ByteReader reader = content.reader();
+        if (content.formatVersion() == LEGACY_FORMAT_VERSION) {
+            return new RunManifest(reader.readList(RunEntry::decodeLegacy), new TreeMap<>(), true);
+        }
+        var manifest = new RunManifest(reader.readList(RunEntry::decode), new TreeMap<>(), false);
+        for (int count = reader.readLength(); count > 0; count--) {
+            manifest.runsByStageId.put(reader.readVarint(), reader.readList(RunEntry::decode));
+        }
+        return manifest;
+    }
+
+    /** Writes the current format, and returns the file's checksums. */
+    FileChecksums writeFile(Directory checkpoint, String name) {
+        return CheckedFiles.writeParts(checkpoint, name, FORMAT_VERSION, 1, (writer, _) -> {
+            writer.writeList(runs, RunEntry::encode).writeVarint(runsByStageId.size());
+            runsByStageId.forEach(
+                    (stageId, stageRuns) -> writer.writeVarint(stageId).writeList(stageRuns, RunEntry::encode));
+        });
+    }
+}

@@ -1,0 +1,78 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskBudget;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.EventLoop.WorkerKind;
+import io.stitchgraph.platform.Memory;
+import io.stitchgraph.platform.MergeBudget;
+import io.stitchgraph.platform.Platform;
+import java.util.HexFormat;
+import java.util.concurrent.Executor;
+
+/** What the parts of one edge store share across restores. Its methods are called on the event loop. */
+final class StoreContext {
+    final EventLoop loop;
+    final Directory workDirectory;
+    final String manifestName;
+    final Partitioner partitioner;
+    final Memory memory;
+    final StoreLimits limits;
+    final DiskBudget diskBudget;
+    final MergeBudget mergeBudget;
+    final MergePolicy mergePolicy;
+    final Executor readWorker;
+    /** Foreground, because reads must sort whatever this worker has not sorted yet. */
+    final Executor sortWorker;
+    /** Writes chunks and checkpoints. */
+    final Executor flushWorker;
+    /** Merges, verifies, restores and deletes run files. */
+    final Executor mergeWorker;
+
+    private final String namePrefix;
+    private long fileCount;
+
+    StoreContext(
+            Platform platform,
+            Directory workDirectory,
+            String manifestName,
+            Partitioner partitioner,
+            StoreLimits limits) {
+        this.loop = platform.loop();
+        this.workDirectory = workDirectory;
+        this.manifestName = manifestName;
+        this.partitioner = partitioner;
+        this.limits = limits;
+        memory = platform.memory();
+        diskBudget = platform.diskBudget();
+        mergeBudget = diskBudget.getMergeBudget();
+        mergePolicy = new MergePolicy(limits, /* isStage= */ false);
+        readWorker = loop.createWorker(WorkerKind.FOREGROUND);
+        sortWorker = loop.createWorker(WorkerKind.FOREGROUND);
+        flushWorker = loop.createWorker(WorkerKind.BACKGROUND);
+        mergeWorker = loop.createWorker(WorkerKind.BACKGROUND);
+        namePrefix = createNamePrefix(platform);
+    }
+
+    static String createNamePrefix(Platform platform) {
+        var storeId = new byte[12];
+        platform.random().nextBytes(storeId);
+        return "shared-" + HexFormat.of().formatHex(storeId) + "-";
+    }
+
+    /** Returns a name that no other replica or start uses. */
+    String createFileName() {
+        return namePrefix + fileCount++;
+    }
+
+    /**
+     * Runs task on mergeWorker after every task that has been submitted to a worker that uses files. Such tasks run in
+     * submission order. This replaces reference counts: a run that is no longer listed can be closed by such a task.
+     */
+    void runAfterPendingTasks(Runnable task) {
+        Runnable submitTask = () -> mergeWorker.execute(task);
+        Runnable awaitFlushWorker = () -> flushWorker.execute(() -> loop.execute(submitTask));
+        readWorker.execute(() -> loop.execute(awaitFlushWorker));
+    }
+}

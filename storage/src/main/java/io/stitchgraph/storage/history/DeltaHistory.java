@@ -1,0 +1,531 @@
+package io.stitchgraph.storage.history;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DamagedEntryException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.storage.file.ReadBuffer;
+import io.stitchgraph.storage.history.ExtentIndex.Extent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The append-only file of one shard replica's delta blocks. Calls block and come from one serial worker.
+ *
+ * <p>Each {@link HistoryBatch} names the range of versions that it holds, so it is usable wherever it is and whatever
+ * precedes it. Damage therefore costs only the batches that it hits. Their range becomes a {@link Gap}, which is repaired
+ * by appending those blocks again. No intact batch is ever overwritten or cut off.
+ */
+public final class DeltaHistory implements AutoCloseable {
+    public static final String FILE_NAME = "deltas";
+
+    /** The last file that had no batch of this history. It may be the only copy of another one. */
+    public static final String REJECTED_FILE_NAME = "deltas.rejected";
+
+    private static final String TEMPORARY_FILE_NAME = "deltas.tmp";
+
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    /** The blocks in (afterVersion, lastVersion] are missing. */
+    public record Gap(long afterVersion, long lastVersion) {}
+
+    /** A missing block, from a batch that passes its checksum once a bit is inverted. It needs confirmation by a peer. */
+    public record CorrectedBlock(long previousVersion, DeltaBlock block) {}
+
+    /** The result of {@link #verifyBlocksAfter}. */
+    public record Verified(long lastVersion, long byteCount) {}
+
+    private final Directory directory;
+    private final HistoryBatch.Codec codec;
+    private final ExtentIndex index = new ExtentIndex();
+    private final ChecksumIndex checksums = new ChecksumIndex();
+    private DiskFile file;
+
+    /** The end of the last batch. */
+    private long fileBytes;
+
+    /** The file's size at the last read error, or 0. An append to a block before it would have to read that block. */
+    private long suspectBytes;
+
+    private long lastBatchPosition;
+    private long replayedVersion;
+    private @Nullable DeltaBlock lastBlock;
+    private List<Gap> gaps = List.of();
+    private List<CorrectedBlock> correctedBlocks = List.of();
+    private boolean hasRejectedFile;
+    private boolean hasOnlyTornGaps;
+
+    private DeltaHistory(Directory directory, String fileName, long binding) {
+        this.directory = directory;
+        codec = HistoryBatch.Codec.createBound(binding);
+        file = directory.openFile(fileName);
+    }
+
+    /**
+     * Passes the blocks before the first gap to replay, in order. All stored blocks are durable on return.
+     *
+     * @param binding identifies the cluster and the shard; batches with another one count as damaged
+     * @throws IllegalStateException if an intact batch has another format version
+     */
+    public static DeltaHistory open(Directory directory, long binding, Consumer<DeltaBlock> replay) {
+        return new DeltaHistory(directory, FILE_NAME, binding).recover(0, replay);
+    }
+
+    /**
+     * Opens a history without scanning the part that {@link #encodeState} described. Damage there is found when it is read.
+     * The caller must {@link #recover} or close the result, which is null if the file does not end that part as state says.
+     */
+    public static @Nullable DeltaHistory resume(Directory directory, long binding, ByteReader state) {
+        var history = new DeltaHistory(directory, FILE_NAME, binding);
+        try {
+            history.decodeState(state);
+            return history;
+        } catch (CorruptDataException | DamagedEntryException _) {
+            history.close();
+            return null;
+        }
+    }
+
+    /** Finishes opening like {@link #open}, with a replay of the blocks after afterVersion. Returns this history. */
+    public DeltaHistory recover(long afterVersion, Consumer<DeltaBlock> replay) {
+        try {
+            replayedVersion = afterVersion;
+            recoverFile(replay);
+            directory.sync();
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
+        }
+        return this;
+    }
+
+    /**
+     * Replaces a file of format version 1, which has no binding, with a bound copy of its intact batches. Atomic. If
+     * isOwnBlock rejects any block, the file stays unbound, so {@link #open} rejects it.
+     */
+    public static void bindFile(Directory directory, long binding, Predicate<DeltaBlock> isOwnBlock) {
+        directory.deleteEntry(TEMPORARY_FILE_NAME);
+        try (DiskFile source = directory.openFile(FILE_NAME);
+                var target = new DeltaHistory(directory, TEMPORARY_FILE_NAME, binding)) {
+            var buffer = ReadBuffer.createZeroFilling(source, source.getSize(), BUFFER_BYTES);
+            boolean[] isOwnFile = {true};
+            HistoryBatch.Codec.UNBOUND.scanBatches(buffer, 0, source.getSize(), batch -> {
+                isOwnFile[0] = isOwnFile[0] && batch.blocks().stream().allMatch(isOwnBlock);
+                if (isOwnFile[0]) {
+                    target.writeBlocks(batch.previousVersion(), batch.blocks());
+                }
+            });
+            target.file.sync();
+            if (isOwnFile[0] && target.fileBytes > 0) {
+                directory.renameEntry(TEMPORARY_FILE_NAME, FILE_NAME);
+            }
+        }
+        directory.deleteEntry(TEMPORARY_FILE_NAME);
+        directory.sync();
+    }
+
+    /** Returns the block of the highest version that has been stored, which may follow a gap. */
+    public @Nullable DeltaBlock getLastBlock() {
+        return lastBlock;
+    }
+
+    /** Returns the version of {@link #getLastBlock}, or 0. */
+    public long getLastVersion() {
+        return lastBlock == null ? 0 : lastBlock.version();
+    }
+
+    /** Returns the checksum of the longest prefix for which {@link #computeChecksum} reads nothing. */
+    public HistoryChecksum getLastChecksum() {
+        return checksums.getLast();
+    }
+
+    /** Returns the checksum of the stored blocks up to version, or null if that needs blocks of a gap. */
+    public @Nullable HistoryChecksum computeChecksum(long version) {
+        return extendChecksum(checksums.findFloor(version), version);
+    }
+
+    private @Nullable HistoryChecksum extendChecksum(HistoryChecksum prefix, long version) {
+        HistoryChecksum checksum = prefix;
+        long readVersion = checksum.lastVersion();
+        while (readVersion < Math.min(version, getLastVersion())) {
+            List<DeltaBlock> blocks = readBlocksAfter(readVersion, BUFFER_BYTES);
+            if (blocks.isEmpty()) {
+                return null;
+            }
+            checksums.addBlocks(readVersion, blocks);
+            checksum = checksum.addBlocks(blocks, version);
+            readVersion = blocks.getLast().version();
+        }
+        return checksum;
+    }
+
+    /** Returns the ranges before {@link #getLastVersion} that are known to be missing, in order. Immutable. */
+    public List<Gap> getGaps() {
+        return gaps;
+    }
+
+    /** Returns whether the gaps come from a write that a power loss interrupted, so that no synced block is missing. */
+    public boolean hasOnlyTornGaps() {
+        return hasOnlyTornGaps;
+    }
+
+    /** Immutable. */
+    public List<CorrectedBlock> getCorrectedBlocks() {
+        return correctedBlocks;
+    }
+
+    /** Stores those of {@link #getCorrectedBlocks} that isConfirmed accepts. */
+    public void storeCorrectedBlocks(Predicate<CorrectedBlock> isConfirmed) {
+        List<CorrectedBlock> confirmed =
+                correctedBlocks.stream().filter(isConfirmed).toList();
+        for (int start = 0, end = 1; start < confirmed.size(); end++) {
+            if (end == confirmed.size()
+                    || confirmed.get(end).previousVersion()
+                            != confirmed.get(end - 1).block().version()) {
+                storeBlocks(
+                        confirmed.get(start).previousVersion(),
+                        confirmed.subList(start, end).stream()
+                                .map(CorrectedBlock::block)
+                                .toList());
+                start = end;
+            }
+        }
+    }
+
+    /** Returns whether {@link #open} has renamed the file to {@link #REJECTED_FILE_NAME}. */
+    public boolean hasRejectedFile() {
+        return hasRejectedFile;
+    }
+
+    public long getDiskBytes() {
+        return Math.max(fileBytes, suspectBytes);
+    }
+
+    /** Stores the consecutive blocks that follow afterVersion, except those that it has. They are durable on return. */
+    public void storeBlocks(long afterVersion, List<DeltaBlock> blocks) {
+        long previousVersion = afterVersion;
+        for (DeltaBlock block : blocks) {
+            if (block.version() <= previousVersion) {
+                throw new IllegalArgumentException(
+                        "version=%d must exceed previousVersion=%d".formatted(block.version(), previousVersion));
+            }
+            previousVersion = block.version();
+        }
+        boolean changesGaps = !gaps.isEmpty() || afterVersion > getLastVersion();
+        long previousFileBytes = fileBytes;
+        writeBlocks(afterVersion, blocks);
+        if (fileBytes > previousFileBytes) {
+            file.sync();
+        }
+        if (changesGaps) {
+            gaps = index.listGaps(getLastVersion());
+        }
+        if (!correctedBlocks.isEmpty()) {
+            updateCorrectedBlocks(List.of());
+        }
+    }
+
+    /**
+     * Returns the consecutive blocks that follow version and fit in maxBytes as {@link DeltaBlock#encode} writes them,
+     * and at least one if any follows. They end at a gap, including one that this call finds.
+     */
+    public List<DeltaBlock> readBlocksAfter(long version, int maxBytes) {
+        List<DeltaBlock> blocks = new ArrayList<>();
+        long totalBytes = 0;
+        long readVersion = version;
+        for (Extent extent = index.findExtent(version); extent != null; extent = index.findExtent(readVersion)) {
+            List<DeltaBlock> extentBlocks = readExtent(file, extent);
+            if (extentBlocks == null) {
+                continue;
+            }
+            for (DeltaBlock block : extentBlocks) {
+                if (block.version() > readVersion) {
+                    int length = block.deltas().length;
+                    totalBytes += countVarintBytes(block.version()) + countVarintBytes(length) + (long) length;
+                    if (totalBytes > maxBytes && !blocks.isEmpty()) {
+                        return blocks;
+                    }
+                    blocks.add(block);
+                }
+            }
+            readVersion = extent.lastVersion();
+        }
+        return blocks;
+    }
+
+    /**
+     * Passes the blocks in (afterVersion, lastVersion] to visitor, newest first, until it returns true. Returns false if a
+     * gap came first, including one that this call finds. lastVersion must not exceed {@link #getLastVersion}.
+     */
+    public boolean visitBlocksBackward(long afterVersion, long lastVersion, Predicate<DeltaBlock> visitor) {
+        long version = lastVersion;
+        while (version > afterVersion) {
+            Extent extent = index.findExtent(version - 1);
+            if (extent == null) {
+                return false;
+            }
+            List<DeltaBlock> blocks = readExtent(file, extent);
+            if (blocks != null) {
+                for (DeltaBlock block : blocks.reversed()) {
+                    if (block.version() <= afterVersion || (block.version() <= version && visitor.test(block))) {
+                        return true;
+                    }
+                }
+                version = extent.afterVersion();
+            }
+        }
+        return true;
+    }
+
+    /** Verifies about maxBytes of the blocks after version as the device has them, and turns damage into gaps. */
+    public Verified verifyBlocksAfter(long version, int maxBytes) {
+        long verifiedVersion = version;
+        long byteCount = 0;
+        try (DiskFile directFile = directory.openLogFile(FILE_NAME)) {
+            while (byteCount < maxBytes) {
+                Extent extent = index.findNextExtent(verifiedVersion);
+                if (extent == null) {
+                    return new Verified(getLastVersion(), byteCount);
+                }
+                readExtent(directFile, extent);
+                byteCount += extent.endPosition() - extent.position();
+                verifiedVersion = extent.lastVersion();
+            }
+        }
+        return new Verified(verifiedVersion, byteCount);
+    }
+
+    /**
+     * Reads the bytes outside the index again, because a read error may be transient. It keeps the missing batches that it
+     * finds only if they reproduce a known checksum: bytes that were never indexed may be from an abandoned history.
+     */
+    public void rescanHoles() {
+        var previousExtents = new ByteWriter();
+        index.encode(previousExtents);
+        var addedVersions = new LongSummaryStatistics();
+        index.visitHoles(fileBytes, (position, holeEndPosition) -> {
+            try (DiskFile directFile = directory.openLogFile(FILE_NAME)) {
+                long endPosition = Math.min(holeEndPosition, directFile.getSize());
+                var buffer = ReadBuffer.createZeroFilling(directFile, endPosition, BUFFER_BYTES);
+                codec.scanBatches(buffer, position, endPosition, batch -> {
+                    if (batch.getLastVersion() <= checksums.getLast().lastVersion()
+                            && !hasVersions(batch.previousVersion(), batch.getLastVersion())) {
+                        index.addBatch(batch);
+                        addedVersions.accept(batch.previousVersion());
+                        addedVersions.accept(batch.getLastVersion());
+                    }
+                });
+            } catch (CorruptDataException | DamagedEntryException _) {
+                // The gap stays.
+            }
+        });
+        if (addedVersions.getCount() > 0) {
+            HistoryChecksum expected = checksums.findCeiling(addedVersions.getMax());
+            if (!expected.equals(extendChecksum(checksums.findFloor(addedVersions.getMin()), expected.lastVersion()))) {
+                index.decodeExtents(new ByteReader(previousExtents.toByteArray()));
+            }
+        }
+        gaps = index.listGaps(getLastVersion());
+        updateCorrectedBlocks(List.of());
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    /** Returns what {@link #resume} needs. The history must not be empty. */
+    public ByteWriter encodeState() {
+        var state = new ByteWriter()
+                .writeVarint(lastBatchPosition)
+                .writeVarint(fileBytes)
+                .writeVarint(getLastVersion());
+        index.encode(state);
+        checksums.encode(state);
+        return state;
+    }
+
+    private void decodeState(ByteReader state) {
+        lastBatchPosition = state.readVarint();
+        fileBytes = state.readVarint();
+        long lastVersion = state.readVarint();
+        index.decodeExtents(state);
+        // A snapshot of format version 1 ends here.
+        if (state.hasRemaining()) {
+            checksums.decodeChecksums(state);
+        }
+        long endPosition = codec.readBatch(new ReadBuffer(file, file.getSize(), 0), lastBatchPosition)
+                .endPosition();
+        List<DeltaBlock> blocks = endPosition == fileBytes ? readBlocksAfter(lastVersion - 1, 0) : List.of();
+        if (blocks.isEmpty()) {
+            throw new CorruptDataException("the history lacks lastVersion=%d or a batch that ends at position=%d"
+                    .formatted(lastVersion, fileBytes));
+        }
+        lastBlock = blocks.getFirst();
+    }
+
+    private void replayIndexedBlocks(Consumer<DeltaBlock> replayBlock) {
+        while (index.findExtent(replayedVersion) != null) {
+            readBlocksAfter(replayedVersion, BUFFER_BYTES).forEach(replayBlock);
+        }
+    }
+
+    private void recoverFile(Consumer<DeltaBlock> replay) {
+        Consumer<DeltaBlock> replayBlock = block -> {
+            replay.accept(block);
+            replayedVersion = block.version();
+        };
+        replayIndexedBlocks(replayBlock);
+        long storedBytes = file.getSize();
+        var buffer = ReadBuffer.createZeroFilling(file, storedBytes, BUFFER_BYTES);
+        var scan = new HistoryScan(codec, buffer, fileBytes);
+        scan.scanBatches(storedBytes, this::getLastVersion, batch -> {
+            addBatch(batch);
+            if (batch.previousVersion() == replayedVersion) {
+                batch.blocks().forEach(replayBlock);
+            }
+        });
+        boolean hasCorrectedTail = scan.getCorrectedBatches().stream().anyMatch(batch -> batch.position() >= fileBytes);
+        if (fileBytes == 0 && storedBytes > 0 && !hasCorrectedTail && !scan.isTornFirstWrite(storedBytes)) {
+            hasRejectedFile = true;
+            directory.renameEntry(FILE_NAME, REJECTED_FILE_NAME);
+            reopenFile();
+        } else if (hasCorrectedTail || buffer.hasUnreadableBlockFrom(fileBytes)) {
+            // A peer may confirm the correction, and a read error may be transient, so the tail is kept.
+            suspectBytes = storedBytes;
+        } else if (fileBytes < storedBytes) {
+            file.truncate(fileBytes);
+        }
+        // After a process crash, batches can be readable from the page cache without being durable.
+        file.sync();
+        // The batches that follow a repaired gap precede its repair in the file.
+        replayIndexedBlocks(replayBlock);
+        // This reads only what follows a repaired gap, or what a snapshot without checksums has skipped.
+        computeChecksum(getLastVersion());
+        gaps = index.listGaps(getLastVersion());
+        hasOnlyTornGaps = !gaps.isEmpty() && scan.isTornGap(gaps.getFirst());
+        updateCorrectedBlocks(scan.getCorrectedBatches());
+    }
+
+    /** Adds the blocks of newBatches, and removes every block that is not missing. */
+    private void updateCorrectedBlocks(List<HistoryBatch> newBatches) {
+        List<CorrectedBlock> blocks = new ArrayList<>(correctedBlocks);
+        for (HistoryBatch batch : newBatches) {
+            long previousVersion = batch.previousVersion();
+            for (DeltaBlock block : batch.blocks()) {
+                blocks.add(new CorrectedBlock(previousVersion, block));
+                previousVersion = block.version();
+            }
+        }
+        blocks.removeIf(corrected ->
+                hasVersions(corrected.previousVersion(), corrected.block().version()));
+        correctedBlocks = List.copyOf(blocks);
+    }
+
+    private void writeBlocks(long afterVersion, List<DeltaBlock> blocks) {
+        var output = new ByteWriter();
+        List<HistoryBatch> batches = new ArrayList<>();
+        for (int start = 0; start < blocks.size(); ) {
+            long previousVersion =
+                    start == 0 ? afterVersion : blocks.get(start - 1).version();
+            int end = start;
+            for (long byteCount = 0; end < blocks.size() && byteCount < HistoryBatch.BATCH_BYTES; end++) {
+                byteCount += HistoryBatch.countBlockBytes(blocks.get(end));
+            }
+            if (!hasVersions(previousVersion, blocks.get(end - 1).version())) {
+                batches.add(
+                        codec.encodeBatch(previousVersion, blocks.subList(start, end), output, getAppendPosition()));
+            }
+            start = end;
+            if (!batches.isEmpty() && (output.getLength() >= ExtentIndex.EXTENT_BYTES || end == blocks.size())) {
+                file.write(getAppendPosition(), ByteBuffer.wrap(output.getArray(), 0, output.getLength()));
+                batches.forEach(this::addBatch);
+                batches.clear();
+                output.truncate(0);
+            }
+        }
+    }
+
+    private long getAppendPosition() {
+        return Math.max(fileBytes, Math.ceilDiv(suspectBytes, Directory.BLOCK_SIZE) * Directory.BLOCK_SIZE);
+    }
+
+    private boolean hasVersions(long afterVersion, long lastVersion) {
+        Extent extent = index.findExtent(afterVersion);
+        while (extent != null && extent.lastVersion() < lastVersion) {
+            extent = index.findExtent(extent.lastVersion());
+        }
+        return extent != null;
+    }
+
+    private void addBatch(HistoryBatch batch) {
+        index.addBatch(batch);
+        checksums.addBlocks(batch.previousVersion(), batch.blocks());
+        if (batch.endPosition() > fileBytes) {
+            lastBatchPosition = batch.position();
+            fileBytes = batch.endPosition();
+        }
+        if (batch.getLastVersion() > getLastVersion()) {
+            lastBlock = batch.blocks().getLast();
+        }
+    }
+
+    /** Returns the blocks of extent. If it is damaged, keeps only its intact batches in the index and returns null. */
+    private @Nullable List<DeltaBlock> readExtent(DiskFile source, Extent extent) {
+        long endPosition = Math.min(extent.endPosition(), source.getSize());
+        List<HistoryBatch> batches = new ArrayList<>();
+        var buffer = ReadBuffer.createZeroFilling(source, endPosition, 2 * ExtentIndex.EXTENT_BYTES);
+        var scan = new HistoryScan(codec, buffer, extent.position());
+        try {
+            scan.scanBatches(endPosition, this::getLastVersion, batches::add);
+        } catch (CorruptDataException | DamagedEntryException _) {
+            // The batches that cannot be read become a gap below.
+        }
+        List<DeltaBlock> blocks = new ArrayList<>();
+        long version = extent.afterVersion();
+        for (HistoryBatch batch : batches) {
+            if (batch.previousVersion() <= version) {
+                for (DeltaBlock block : batch.blocks()) {
+                    if (block.version() > version && block.version() <= extent.lastVersion()) {
+                        blocks.add(block);
+                    }
+                }
+                version = Math.max(version, batch.getLastVersion());
+            }
+        }
+        if (version >= extent.lastVersion()) {
+            return blocks;
+        }
+        if (buffer.hasUnreadableBlockFrom(0)) {
+            suspectBytes = getDiskBytes();
+        }
+        index.removeExtent(extent);
+        batches.stream()
+                .filter(batch -> batch.getLastVersion() > extent.afterVersion()
+                        && batch.previousVersion() < extent.lastVersion())
+                .forEach(this::addBatch);
+        gaps = index.listGaps(getLastVersion());
+        hasOnlyTornGaps = false;
+        updateCorrectedBlocks(scan.getCorrectedBatches());
+        // The name may now belong to another file, which is where the repair must go.
+        reopenFile();
+        directory.sync();
+        return null;
+    }
+
+    private void reopenFile() {
+        file.close();
+        file = directory.openFile(FILE_NAME);
+    }
+
+    private static int countVarintBytes(long value) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+    }
+}

@@ -1,0 +1,80 @@
+package io.stitchgraph.storage.edge;
+
+import static io.stitchgraph.storage.edge.StoreFixture.PARTITIONER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlockCodecTest {
+    private static final int BLOCK_COUNT = 40;
+
+    /** Keys of all alphabets and lengths, with more prefixes and types than a dictionary holds, and repeated edges. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void decodesAnyEdgesInAnyOrder(long seed) {
+        var random = new Random(seed);
+        var writer = new BlockWriter();
+        var output = new ByteWriter();
+        List<List<VersionedEdge>> blocks = new ArrayList<>();
+        for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
+            List<VersionedEdge> edges = new ArrayList<>();
+            Edge edge = null;
+            for (int count = 1 + random.nextInt(200); count > 0; count--) {
+                if (edge == null || random.nextInt(10) > 0) {
+                    byte[] source = edge == null || random.nextBoolean() ? drawKey(random) : edge.source();
+                    edge = new Edge(source, drawKey(random), drawKey(random));
+                }
+                edges.add(new VersionedEdge(edge, random.nextLong() >>> (1 + random.nextInt(63))));
+                var record = new ByteWriter();
+                edge.encode(record);
+                var view = new EdgeView();
+                view.parseRecord(new ByteReader(record.toByteArray()));
+                view.version = edges.getLast().version();
+                writer.addEdge(view);
+            }
+            writer.finishBlock(output);
+            blocks.add(edges);
+        }
+        var dictionary = new ByteWriter();
+        writer.createDictionary().encode(dictionary);
+
+        var reader =
+                new PackedBlockReader(BlockDictionary.decode(new ByteReader(dictionary.toByteArray())), PARTITIONER);
+        var input = new ByteReader(output.writeLong(-1).toByteArray());
+        var view = new EdgeView();
+        for (List<VersionedEdge> edges : blocks) {
+            assertThat(reader.loadBlock(input)).isEqualTo(edges.size());
+            for (int count = 0; count < 3 * edges.size(); count++) {
+                int index = count < edges.size() ? count : random.nextInt(edges.size());
+                reader.readEdge(index, view);
+                assertThat(encodeEdge(view.copyEdge())).isEqualTo(encodeEdge(edges.get(index)));
+            }
+        }
+    }
+
+    private static byte[] encodeEdge(VersionedEdge edge) {
+        var writer = new ByteWriter();
+        edge.encode(writer);
+        return writer.toByteArray();
+    }
+
+    private static byte[] drawKey(Random random) {
+        int[][] ranges = {{'0', '9'}, {'a', 'f'}, {'A', 'F'}, {'a', 'z'}, {'+', ':'}, {' ', '~'}, {0, 255}};
+        var key = new byte[1 + random.nextInt(random.nextInt(10) == 0 ? 256 : 30)];
+        int[] first = ranges[random.nextInt(ranges.length)];
+        int[] second = ranges[random.nextInt(ranges.length)];
+        for (int index = 0; index < key.length; index++) {
+            int[] range = random.nextBoolean() ? first : second;
+            key[index] = (byte) random.nextInt(range[0], range[1] + 1);
+        }
+        return key;
+    }
+}

@@ -1,0 +1,213 @@
+package io.stitchgraph.storage.edge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.MergeBudget;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.testkit.SimulatedCluster;
+import io.stitchgraph.testkit.SimulatedServer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** An edge store on a simulated server, with blocking forms of its calls. */
+final class StoreFixture {
+    static final Partitioner PARTITIONER = new Partitioner(7, 1);
+    static final StoreLimits SMALL_LIMITS = new StoreLimits(512, 4096, 8192, 32_768, 200, 1024, 2048, 0, 50);
+    static final byte[] START = {};
+    private static final Duration POLL_PERIOD = Duration.ofMillis(25);
+
+    final SimulatedCluster cluster;
+    final SimulatedServer server;
+    final List<String> corruptionReports = new ArrayList<>();
+    private final StoreLimits limits;
+    EdgeStore store;
+    Directory root;
+    MergeBudget mergeBudget;
+    String lastCheckpointName;
+    long peakDiskBytes;
+    private int checkpointCount;
+
+    record TextEdge(String source, String target, String type) {
+        Edge toEdge() {
+            return new Edge(source.getBytes(UTF_8), target.getBytes(UTF_8), type.getBytes(UTF_8));
+        }
+    }
+
+    record Row(TextEdge edge, long version) {
+        static Row of(VersionedEdge stored) {
+            Edge edge = stored.edge();
+            return new Row(
+                    new TextEdge(
+                            new String(edge.source(), UTF_8),
+                            new String(edge.target(), UTF_8),
+                            new String(edge.type(), UTF_8)),
+                    stored.version());
+        }
+    }
+
+    /** Starts with an empty store. */
+    StoreFixture(long seed, StoreLimits limits) {
+        this.limits = limits;
+        cluster = new SimulatedCluster(seed);
+        server = cluster.getServer(0);
+        startServer();
+        assertThat(restoreCheckpoint(null)).isNull();
+    }
+
+    void startServer() {
+        Platform platform = server.start();
+        root = platform.dataDirectory();
+        mergeBudget = platform.diskBudget().getMergeBudget();
+        store = new EdgeStore(
+                new StoreContext(platform, root.openDirectory("work"), Checkpoints.MANIFEST_NAME, PARTITIONER, limits),
+                corruptionReports::add);
+    }
+
+    void runFor(Duration duration) {
+        cluster.getScheduler().runFor(duration);
+    }
+
+    /** Writes the checkpoints that the store asks for, and updates peakDiskBytes. Ends early if the server stops. */
+    void runWithCheckpoints(Duration duration) {
+        for (long count = duration.dividedBy(POLL_PERIOD); count > 0 && server.isRunning(); count--) {
+            runFor(POLL_PERIOD);
+            peakDiskBytes = Math.max(peakDiskBytes, measureDiskBytes());
+            if (server.isRunning() && store.needsCheckpoint() && corruptionReports.isEmpty()) {
+                replaceCheckpoint();
+            }
+        }
+    }
+
+    /** Writes a checkpoint, which becomes lastCheckpointName unless the server stops first. */
+    void replaceCheckpoint() {
+        String name = "rolling-" + ++checkpointCount;
+        var isDone = new AtomicBoolean();
+        server.execute(() -> store.captureCheckpoint().accept(root.openDirectory(name), () -> {
+            String previousName = lastCheckpointName;
+            lastCheckpointName = name;
+            isDone.set(true);
+            peakDiskBytes = Math.max(peakDiskBytes, measureDiskBytes());
+            if (previousName != null) {
+                root.deleteEntry(previousName);
+            }
+        }));
+        assertThat(cluster.getScheduler().runUntil(() -> isDone.get() || !server.isRunning(), Duration.ofMinutes(5)))
+                .isTrue();
+    }
+
+    <T> T awaitResult(Consumer<Consumer<T>> call) {
+        List<T> results = new ArrayList<>();
+        call.accept(results::add);
+        assertThat(results).as("results within the call").isEmpty();
+        assertThat(cluster.getScheduler().runUntil(() -> !results.isEmpty(), Duration.ofMinutes(5)))
+                .as("the callback has run")
+                .isTrue();
+        return results.getFirst();
+    }
+
+    String restoreCheckpoint(String name) {
+        return awaitResult(onDone -> store.restoreCheckpoint(name == null ? null : root.openDirectory(name), onDone));
+    }
+
+    void writeCheckpoint(String name) {
+        this.<String>awaitResult(
+                onDone -> store.captureCheckpoint().accept(root.openDirectory(name), () -> onDone.accept(name)));
+    }
+
+    void addEdges(long version, List<TextEdge> edges) {
+        byte[] array = encodeEdges(edges);
+        store.addEdges(version, array, Integer.BYTES, array.length - 2 * Integer.BYTES);
+    }
+
+    void addStagedEdges(long stageId, List<TextEdge> edges) {
+        byte[] array = encodeEdges(edges);
+        store.addStagedEdges(stageId, array, Integer.BYTES, array.length - 2 * Integer.BYTES);
+    }
+
+    /** Surrounds the records by bytes that are not edges. */
+    private static byte[] encodeEdges(List<TextEdge> edges) {
+        var writer = new ByteWriter().writeInt(-1);
+        edges.forEach(edge -> edge.toEdge().encode(writer));
+        return writer.writeInt(-1).toByteArray();
+    }
+
+    /** Reads snapshot in partCount parts, and closes it. */
+    static List<Row> readSnapshot(EdgeSnapshot snapshot, int partCount) {
+        List<Row> rows = new ArrayList<>();
+        try (snapshot) {
+            for (int partIndex = 0; partIndex < partCount; partIndex++) {
+                String lastSource = null;
+                for (EdgeCursor cursor = snapshot.openCursor(partIndex, partCount); cursor.advanceEdge(); ) {
+                    byte[] array = cursor.getArray();
+                    var edge = new TextEdge(
+                            new String(array, cursor.getSourceOffset(), cursor.getSourceLength(), UTF_8),
+                            new String(array, cursor.getTargetOffset(), cursor.getTargetLength(), UTF_8),
+                            new String(array, cursor.getTypeOffset(), cursor.getTypeLength(), UTF_8));
+                    assertThat(cursor.isNewSource()).isEqualTo(!edge.source().equals(lastSource));
+                    lastSource = edge.source();
+                    rows.add(new Row(edge, cursor.getVersion()));
+                }
+            }
+            assertThat(snapshot.getMaxEdgeCount()).isGreaterThanOrEqualTo(rows.size());
+        }
+        return rows;
+    }
+
+    /** Returns the size of the run files on the disk, with each hard-linked file counted once. */
+    long measureDiskBytes() {
+        Map<String, Long> sizesByName = new HashMap<>();
+        server.getDisk().getFileSizes().forEach((path, size) -> {
+            if (path.contains("/shared-")) {
+                sizesByName.put(path.substring(path.indexOf('/')), size);
+            }
+        });
+        return sizesByName.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Null sources select all edges. */
+    Slice<VersionedEdge> readSlice(List<String> sources, long version, byte[] position, int limit) {
+        return awaitResult(callback -> {
+            if (sources == null) {
+                store.scanEdges(version, position, limit, callback);
+            } else {
+                List<byte[]> keys =
+                        sources.stream().map(source -> source.getBytes(UTF_8)).toList();
+                store.readEdges(keys, version, position, limit, callback);
+            }
+        });
+    }
+
+    /** Appends the slices from position to rows, and returns false if a read failed before the end. */
+    boolean collectRows(List<String> sources, long version, byte[] position, int limit, List<Row> rows) {
+        for (byte[] nextPosition = position; nextPosition != null; ) {
+            Slice<VersionedEdge> slice = readSlice(sources, version, nextPosition, limit);
+            if (slice == null) {
+                return false;
+            }
+            assertThat(slice.items().size()).isLessThanOrEqualTo(limit);
+            slice.items().forEach(edge -> rows.add(Row.of(edge)));
+            nextPosition = slice.nextPosition();
+        }
+        return true;
+    }
+
+    List<Row> listRows(List<String> sources, long version, int limit) {
+        List<Row> rows = new ArrayList<>();
+        assertThat(collectRows(sources, version, START, limit, rows))
+                .as("the listing completed; corruptionReports=%s", corruptionReports)
+                .isTrue();
+        return rows;
+    }
+}
