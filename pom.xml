@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.stitchgraph</groupId>
   <artifactId>stitchgraph</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Stitchgraph</name>
   <description>A sharded, replicated graph store with exact, versioned connectivity queries.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stitchgraph</groupId>
     <artifactId>stitchgraph</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>stitchgraph-checker</artifactId>
   <description>The black-box history checker. Of Stitchgraph, it may depend only on the published schema and the oracle.</description>

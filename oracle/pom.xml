@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stitchgraph</groupId>
     <artifactId>stitchgraph</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>stitchgraph-oracle</artifactId>
   <description>The rules for a history, which the simulation and the black-box checker share. It must not depend on another Stitchgraph module.</description>

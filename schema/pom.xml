@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stitchgraph</groupId>
     <artifactId>stitchgraph</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>stitchgraph-schema</artifactId>
   <description>The schema of the streaming protocol, and the classes that are generated from it.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stitchgraph</groupId>
     <artifactId>stitchgraph</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>stitchgraph-storage</artifactId>
   <description>The edge store and the delta history.</description>

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Usage: create.sh RELEASE
+# Usage: create.sh RELEASE [LAUNCHER]
 # Writes RELEASE.tar.gz beside this script: a one-server data directory for ReleasedDataIT. Its small settings make
 # checkpoints, edge runs, window rotations and a heavy component appear. Never replace the archive of a release.
 set -euo pipefail
 
 fixture_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
-archive=$fixture_directory/${1:?usage: create.sh RELEASE}.tar.gz
-stitchgraph=$fixture_directory/../../../../../bin/stitchgraph
+archive=$fixture_directory/${1:?usage: create.sh RELEASE [LAUNCHER]}.tar.gz
+stitchgraph=${2:-$fixture_directory/../../../../../bin/stitchgraph}
 url=http://127.0.0.1:7490
 server='{"id": 0, "peerAddress": "127.0.0.1:7491", "url": "'$url'", "machine": "local", "zone": "local"}'
 
