@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.random.RandomGenerator;
 
-/** Gives most ban writes a basedOnVersion, and replays some of those. Thread-safe. */
+/** Gives most bans a basedOnVersion and some unbans an older one, and replays some of those requests. Thread-safe. */
 final class BanVersioner {
     private final RequestGenerator generator;
     private final AtomicReferenceArray<Request> earlierWrites = new AtomicReferenceArray<>(16);

@@ -30,6 +30,11 @@ final class ContentionGenerator {
 
     private final AtomicLong writeCount = new AtomicLong();
     private final AtomicLong blockCount = new AtomicLong(BLOCKS_PER_BURST);
+    private final RequestGenerator generator;
+
+    ContentionGenerator(RequestGenerator generator) {
+        this.generator = generator;
+    }
 
     /** The check has the endpoints, some of them twice, and keys that only other requests write. */
     Request createEdgeWrite(RandomGenerator random) {
@@ -53,7 +58,7 @@ final class ContentionGenerator {
     Request createBanWrite(RandomGenerator random) {
         List<String> keys =
                 chooseKeys(random, random.nextInt(1, 12)).stream().distinct().toList();
-        return Request.createPost(Request.BANS, Map.of("nodes", keys, "banned", random.nextBoolean()));
+        return generator.createBanWrite(random, keys);
     }
 
     Request createFreshRead(RandomGenerator random) {

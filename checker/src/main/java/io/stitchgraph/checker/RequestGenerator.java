@@ -68,7 +68,16 @@ final class RequestGenerator {
                 .limit(random.nextInt(1, 4))
                 .distinct()
                 .toList();
-        return Request.createPost(Request.BANS, Map.of("nodes", keys, "banned", random.nextBoolean()));
+        return createBanWrite(random, keys);
+    }
+
+    /** Returns a ban without a version, or an unban that is based on the latest acknowledged one. */
+    Request createBanWrite(RandomGenerator random, List<String> keys) {
+        return Request.createPost(
+                Request.BANS,
+                random.nextBoolean()
+                        ? Map.of("nodes", keys, "banned", true)
+                        : Map.of("nodes", keys, "banned", false, "basedOnVersion", getLatestVersion()));
     }
 
     /** Attaches nodeCount new nodes to the giant component. */
@@ -119,7 +128,7 @@ final class RequestGenerator {
                     Request.EDGES, Map.of("edges", List.of(edge), "check", List.of(key, edge.target())));
         }
         return draw == 5
-                ? Request.createPost(Request.BANS, Map.of("nodes", List.of(key), "banned", random.nextBoolean()))
+                ? createBanWrite(random, List.of(key))
                 : addReadMode(random, Request.createGet(Request.COMPONENT).withParameter("node", key));
     }
 
@@ -162,7 +171,7 @@ final class RequestGenerator {
     Request createInvalidRequest(RandomGenerator random) {
         var validEdge = new Edge("refused:" + random.nextInt(), chooseKey(random), "link");
         Request read = Request.createGet(Request.COMPONENT).withParameter("node", chooseKey(random));
-        Request request = switch (random.nextInt(8)) {
+        Request request = switch (random.nextInt(9)) {
             case 0 ->
                 Request.createPost(
                         Request.EDGES, Map.of("edges", List.of(validEdge, new Edge("card:1", "card:NULL", "link"))));
@@ -179,6 +188,7 @@ final class RequestGenerator {
                 Request.createPost(
                         Request.BANS,
                         Map.of("nodes", List.of(validEdge.source()), "banned", true, "basedOnVersion", 1L << 52));
+            case 7 -> Request.createPost(Request.BANS, Map.of("nodes", List.of(getGiantKey(0)), "banned", false));
             default -> Request.createGet(Request.MEMBERS).withParameter("cursor", "AAAA");
         };
         return request.withPurpose(Purpose.INVALID);

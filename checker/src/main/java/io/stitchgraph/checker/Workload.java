@@ -50,7 +50,7 @@ final class Workload implements AutoCloseable {
     private final RecordingClient client;
     private final RequestGenerator generator;
     private final BanVersioner banVersioner;
-    private final ContentionGenerator contention = new ContentionGenerator();
+    private final ContentionGenerator contention;
     private final OperationClient operations;
     private final Probes probes;
     private final Intensity intensity;
@@ -73,6 +73,7 @@ final class Workload implements AutoCloseable {
             long seed) {
         this.client = client;
         this.generator = generator;
+        contention = new ContentionGenerator(generator);
         banVersioner = new BanVersioner(generator);
         this.operations = operations;
         this.probes = probes;

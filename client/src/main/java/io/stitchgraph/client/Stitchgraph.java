@@ -36,7 +36,11 @@ public interface Stitchgraph {
      */
     long writeBans(List<String> nodes, boolean banned);
 
-    /** Reads a fresh version and passes it to {@link #changeBans(List, boolean, long)}, within one timeout. */
+    /**
+     * Reads a fresh version and passes it to {@link #changeBans(List, boolean, long)}, within one timeout. So it overrides
+     * an opposite request that was acknowledged before this call, and none that begins after this call has ended. One that
+     * overlaps this call is concurrent, and either can win.
+     */
     BanResult changeBans(List<String> nodes, boolean banned);
 
     /**

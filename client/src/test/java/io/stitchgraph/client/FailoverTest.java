@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailoverTest extends ClientFixture {
     private static final List<Edge> EDGES = List.of(new Edge("a", "b"));
@@ -217,21 +216,6 @@ class FailoverTest extends ClientFixture {
         assertThat(bodies)
                 .hasSizeGreaterThan(1)
                 .containsOnly("{\"nodes\":[\"a\",\"b\"],\"banned\":true,\"basedOnVersion\":7}");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "a delayed read returns the version at its end")
-    void basesUnbanOnVersionFromStartOfCall() throws Exception {
-        var pausedRead = new CompletableFuture<HttpExchange>();
-        StubServer server = startServer(
-                respondInOrder(pausedRead::complete, respondWith(200, "{\"version\":9,\"skippedNodes\":[]}")));
-        CompletableFuture<BanResult> unban = createClient(server).async().changeBans(List.of("a"), false);
-
-        // Another client's ban gets version 8 while the server is paused.
-        respondWith(200, VERSION.replace("7", "8")).handle(pausedRead.get());
-        unban.get();
-
-        assertThat(server.requests.get(1).body()).doesNotContain("\"basedOnVersion\":8");
     }
 
     @Test

@@ -51,7 +51,6 @@ import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.transport.CloseNotifyHandler;
 import io.stitchgraph.http.transport.Connection;
 import io.stitchgraph.http.transport.PausableRequestDecoder;
-import io.stitchgraph.http.transport.PollClock;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.GraphService;
 import java.io.IOException;
@@ -115,7 +114,6 @@ public final class HttpServer implements AutoCloseable {
     private final RequestStatistics statistics = new RequestStatistics();
     private final Map<EventExecutor, StreamHub> streamHubs = new HashMap<>();
     private final Map<EventExecutor, ClientBuffers> clientBuffers = new HashMap<>();
-    private final Map<EventExecutor, PollClock> pollClocks = new HashMap<>();
     private final Admission admission;
     private final Router router;
     private final ConnectionLimiter connectionLimiter;
@@ -165,7 +163,6 @@ public final class HttpServer implements AutoCloseable {
                                     new CompletionQueue(httpLoop)::submitBatch)));
         }
         for (EventExecutor httpLoop : contexts.keySet()) {
-            pollClocks.put(httpLoop, new PollClock(httpLoop));
             clientBuffers.put(httpLoop, new ClientBuffers(httpLoop, limits.smallRequestBytes() / contexts.size()));
         }
         // A stream's responses share one write, so its completions are not split into slices.
@@ -198,11 +195,7 @@ public final class HttpServer implements AutoCloseable {
                 .handler(new ChannelInitializer<ServerChannel>() {
                     @Override
                     protected void initChannel(ServerChannel channel) {
-                        PollClock clock = requireNonNull(pollClocks.get(channel.eventLoop()));
-                        channel.pipeline()
-                                .addLast(
-                                        clock.createListenerTracker(MAX_ACCEPTS_PER_ITERATION),
-                                        new AcceptLimiter(connectionLimiter.getMaxOpenCount()));
+                        channel.pipeline().addLast(new AcceptLimiter(connectionLimiter.getMaxOpenCount()));
                     }
                 })
                 .childHandler(new ChannelInitializer<SocketChannel>() {
@@ -272,14 +265,11 @@ public final class HttpServer implements AutoCloseable {
     public void close() {
         listener.close().awaitUninterruptibly();
         connections.close().awaitUninterruptibly();
-        pollClocks.values().forEach(PollClock::stop);
         workers.shutdown();
     }
 
     private void acceptConnection(SocketChannel channel, @Nullable SslContext sslContext, ThreadContext context) {
         connections.add(channel);
-        channel.pipeline()
-                .addLast(requireNonNull(pollClocks.get(channel.eventLoop())).createConnectionTracker(channel));
         ClientBuffers.Meter meter = requireNonNull(clientBuffers.get(channel.eventLoop())).new Meter();
         channel.pipeline().addLast(meter);
         if (sslContext != null) {

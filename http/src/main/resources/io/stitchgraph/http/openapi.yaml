@@ -769,8 +769,11 @@ components:
         basedOnVersion:
           $ref: "#/components/schemas/Version"
           description: >-
-            Skips each node for which a request for the opposite state took effect at a later version, even one that
-            changed nothing. A version that a pinned read would refuse gets that error.
+            Required if banned is false. Skips each node for which a request for the opposite state took effect
+            at a later version, even one that changed nothing. A version that a pinned read would refuse gets that error.
+            A ban without it always applies.
+      if: { properties: { banned: { const: false } } }
+      then: { required: [basedOnVersion] }
     BanWriteResult:
       type: object
       required: [version]

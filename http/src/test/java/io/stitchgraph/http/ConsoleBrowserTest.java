@@ -283,7 +283,10 @@ class ConsoleBrowserTest {
     @Test
     void reportsABanThatANewerUnbanSuperseded() throws Exception {
         Runnable ban = startHeldBan();
-        server.connect().post("/v1/bans", "{'nodes':['card:9'],'banned':false}");
+        server.connect()
+                .post(
+                        "/v1/bans",
+                        "{'nodes':['card:9'],'banned':false,'basedOnVersion':" + server.service.version + "}");
         ban.run();
         waitForTexts(
                 "#ban-result, #verdict",
@@ -297,7 +300,10 @@ class ConsoleBrowserTest {
         openPage("?node=card:9");
         waitForTexts("#verdict", "No banned members");
         click("#ban");
-        server.connect().post("/v1/bans", "{'nodes':['card:9'],'banned':false}");
+        server.connect()
+                .post(
+                        "/v1/bans",
+                        "{'nodes':['card:9'],'banned':false,'basedOnVersion':" + server.service.version + "}");
         click("dialog .primary");
         waitForTexts("#ban-result", "The ban of “card:9” was skipped, because a newer request unbanned it.");
     }

@@ -51,7 +51,6 @@ class FakeGraphService implements GraphService {
     final List<VersionedEdge> edges = new CopyOnWriteArrayList<>();
     final List<BanChange> banChanges = new CopyOnWriteArrayList<>();
     final List<BanRequest> banRequests = new CopyOnWriteArrayList<>();
-    final List<Long> banAgeMillis = new CopyOnWriteArrayList<>();
     final List<ReadMode> readModes = new CopyOnWriteArrayList<>();
     final List<PlacementChange> placementChanges = new CopyOnWriteArrayList<>();
     final BlockingQueue<Runnable> heldCallbacks = new LinkedBlockingQueue<>();
@@ -113,17 +112,6 @@ class FakeGraphService implements GraphService {
     @Override
     public void writeBans(BanRequest request, long timeoutMillis, Callback<BanResult> callback) {
         banRequests.add(request);
-        banAgeMillis.add(request.sender().getMaxAgeNanos() / 1_000_000);
-        if (request.basedOnVersion().isPresent()) {
-            storeBans(request, timeoutMillis, callback);
-        } else {
-            request.sender()
-                    .confirmWaiting(
-                            Callback.create(_ -> storeBans(request, timeoutMillis, callback), callback::handleFailure));
-        }
-    }
-
-    private void storeBans(BanRequest request, long timeoutMillis, Callback<BanResult> callback) {
         List<byte[]> keys = request.keys();
         boolean banned = request.banned();
         OptionalLong basedOnVersion = request.basedOnVersion();

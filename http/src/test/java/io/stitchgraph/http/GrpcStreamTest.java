@@ -13,6 +13,7 @@ import io.netty.pkitesting.X509Bundle;
 import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.Role;
+import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.schema.Edge;
 import io.stitchgraph.schema.NodeState;
@@ -33,7 +34,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +90,28 @@ class GrpcStreamTest {
         client.call.halfClose();
         assertThat(client.awaitStatus().getCode()).isEqualTo(Status.Code.OK);
         assertThat(server.server.countRequests()).isEqualTo(6);
+    }
+
+    @Test
+    void refusesUnbanWithoutVersion() throws Exception {
+        GrpcClient client = openStream(null);
+        Request.Builder unban = createBan("a");
+        unban.getWriteBansBuilder().setBanned(false);
+        var error = client.execute(unban).getError();
+        assertThat(error.getCode()).isEqualTo("INVALID_ARGUMENT");
+        assertThat(error.getMessage()).startsWith("based_on_version is required if banned is false");
+        assertThat(server.service.banRequests).isEmpty();
+    }
+
+    @Test
+    void passesIdempotencyKeyOfBothProtocols() throws Exception {
+        server.connect().post("/v1/bans", "{'nodes':['a'],'banned':true}", "Idempotency-Key: first");
+        Request.Builder ban = createBan("a");
+        ban.getWriteBansBuilder().setIdempotencyKey("second");
+        assertThat(openStream(null).execute(ban).hasBansWritten()).isTrue();
+        assertThat(server.service.banRequests)
+                .extracting(BanRequest::idempotencyKey)
+                .containsExactly("first", "second");
     }
 
     @Test
@@ -250,27 +272,6 @@ class GrpcStreamTest {
         completion.run();
         assertThat(client.readResponse().getEdgesWritten().getVersion()).isEqualTo(1);
         assertThat(client.awaitStatus().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
-    }
-
-    /** The server's threads are blocked, as in a pause, while the client sends a ban and gives it up. */
-    @Test
-    void startsNoBanOfCancelledStream() throws Exception {
-        GrpcClient client = openStream(null);
-        var blocked = new Semaphore(0);
-        var released = new Semaphore(0);
-        server.group.forEach(thread -> thread.execute(() -> {
-            blocked.release();
-            released.acquireUninterruptibly();
-        }));
-        blocked.acquire(2);
-        client.send(1, createBan("a"));
-        Thread.sleep(200);
-        client.call.cancel("timeout", null);
-        client.awaitStatus();
-        Thread.sleep(200);
-        released.release(2);
-        TestServer.waitUntil(() -> server.server.countRequests() == 1);
-        assertThat(server.service.banChanges).isEmpty();
     }
 
     @Test

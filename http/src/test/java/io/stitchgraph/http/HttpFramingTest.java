@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpFramingTest {
     private static final String BAN = "{\"nodes\":[\"a\"],\"banned\":true}";
-    private static final String VERSIONED_BAN = BAN.replace("}", ",\"basedOnVersion\":0}");
     private static final String CHUNKED_HEAD = RawClient.formatHead(
             "POST", "/v1/bans", "Content-Type: application/json; charset=utf-8", "Transfer-Encoding: chunked");
 
@@ -148,28 +147,28 @@ class HttpFramingTest {
 
         server.service.isHolding = true;
         RawClient halfClosed = server.connect();
-        halfClosed.send(RawClient.formatPost("/v1/bans", VERSIONED_BAN));
+        halfClosed.send(RawClient.formatPost("/v1/bans", BAN));
         halfClosed.socket.shutdownOutput();
         server.takeHeldCallback().run();
-        assertThat(halfClosed.readUntilClose()).endsWith("{\"version\":1,\"skippedNodes\":[]}");
+        assertThat(halfClosed.readUntilClose()).endsWith("{\"version\":1}");
     }
 
     @Test
     void answersEveryPipelinedRequestThatPrecedesAHalfClose() throws Exception {
         server.service.isHolding = true;
-        client.send(RawClient.formatPost("/v1/bans", VERSIONED_BAN).repeat(3) + "GET /v1/sta");
+        client.send(RawClient.formatPost("/v1/bans", BAN).repeat(3) + "GET /v1/sta");
         client.socket.shutdownOutput();
         for (int version = 1; version <= 3; version++) {
             Runnable completion = server.takeHeldCallback();
             server.connect().get("/health/live"); // Lets the server see the end of the input first.
             completion.run();
-            client.readResponse().assertJson("{'version':" + version + ",'skippedNodes':[]}");
+            client.readResponse().assertJson("{'version':" + version + "}");
         }
         assertThat(client.readUntilClose()).isEmpty();
     }
 
     @Test
-    void doesNotStartBanWithoutBasedOnVersionAfterTheClientHasClosed() throws Exception {
+    void appliesBanWithoutBasedOnVersionAfterTheClientHasClosed() throws Exception {
         server.service.isHolding = true;
         // The first request delays the second one, like a pause of the server.
         client.send(RawClient.formatHead("GET", "/v1/connected?a=a&b=a") + RawClient.formatPost("/v1/bans", BAN)
@@ -180,16 +179,14 @@ class HttpFramingTest {
         server.connect().get("/health/live"); // Lets the server see the end of the input first.
         completion.run();
         client.readResponse();
-        client.readResponse().assertError(400, "INVALID_ARGUMENT");
-        server.connect().get("/v1/connected?a=a&b=a").assertJson("{'connected':false,'version':0,'lagMillis':0}");
+        client.readResponse().assertJson("{'version':1}");
     }
 
     @Test
-    void doesNotStartBanWhoseTimeoutPassedWhileItWasReceived() throws Exception {
+    void startsTimeoutOfBanOnceItIsReceived() throws Exception {
         client.exchange(RawClient.formatPostHead("/v1/bans?timeoutMillis=10", BAN.length(), "Expect: 100-continue"));
         Thread.sleep(20);
-        client.exchange(BAN).assertError(504, "DEADLINE_EXCEEDED");
-        client.get("/v1/connected?a=a&b=a").assertJson("{'connected':false,'version':0,'lagMillis':0}");
+        client.exchange(BAN).assertJson("{'version':1}");
     }
 
     @Test

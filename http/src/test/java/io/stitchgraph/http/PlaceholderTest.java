@@ -198,8 +198,12 @@ class PlaceholderTest {
                     .assertError(400, "INVALID_ARGUMENT");
             client.post("/v1/edges", "{'edges':[{'source':'b','target':'d:None'}]}")
                     .assertError(400, "INVALID_ARGUMENT");
-            client.post("/v1/bans", "{'nodes':['d:nil'],'banned':false}").assertError(400, "INVALID_ARGUMENT");
-            assertThat(client.post("/v1/bans", "{'nodes':['d:None'],'banned':false}")
+            client.post("/v1/bans", "{'nodes':['d:nil'],'banned':false,'basedOnVersion':0}")
+                    .assertError(400, "INVALID_ARGUMENT");
+            assertThat(client.post(
+                                    "/v1/bans",
+                                    "{'nodes':['d:None'],'banned':false,'basedOnVersion':" + server.service.version
+                                            + "}")
                             .status())
                     .isEqualTo(200);
             assertThat(client.get("/v1/component?node=a")

@@ -89,26 +89,13 @@ class TlsTest {
     @Test
     void answersEveryPipelinedRequestThatPrecedesCloseNotify() throws IOException {
         assumeTrue(allowsHalfClose);
-        client.send(RawClient.formatPost("/v1/bans", "{'nodes':['a'],'banned':true,'basedOnVersion':0}", TOKEN_HEADER)
+        client.send(RawClient.formatPost("/v1/bans", "{'nodes':['a'],'banned':true}", TOKEN_HEADER)
                 .repeat(3));
         client.socket.shutdownOutput();
         for (int version = 1; version <= 3; version++) {
-            client.readResponse().assertJson("{'version':" + version + ",'skippedNodes':[]}");
+            client.readResponse().assertJson("{'version':" + version + "}");
         }
         assertThat(client.readUntilClose()).isEmpty();
-    }
-
-    @Test
-    void doesNotStartBanWithoutBasedOnVersionAfterCloseNotify() throws Exception {
-        assumeTrue(allowsHalfClose);
-        server.service.isHolding = true;
-        client.send(READ + RawClient.formatPost("/v1/bans", BAN, TOKEN_HEADER));
-        client.socket.shutdownOutput();
-        Runnable completion = server.takeHeldCallback();
-        server.service.isHolding = false;
-        completion.run();
-        client.readResponse();
-        client.readResponse().assertError(400, "INVALID_ARGUMENT");
     }
 
     @Test

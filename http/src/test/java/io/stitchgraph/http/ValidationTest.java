@@ -50,6 +50,7 @@ class ValidationTest {
             edges | {'edges':[{'source':'a','target':'b'},]} | edges[1] is not valid JSON
             edges | {'edges':[{'source':'a','target':'b | edges[0].target is not valid JSON
             bans | {'nodes':['a']} | banned is required
+            bans | {'nodes':['a'],'banned':false} | basedOnVersion is required if banned is false
             bans | {'nodes':['a'],'banned':'true'} | banned must be true or false
             bans | {'nodes':['a'],'banned':false,'banned':true} | banned is given twice
             bans | {'nodes':['a'],'banned':true,'basedOnVersion':-1} | basedOnVersion must be an integer from 0

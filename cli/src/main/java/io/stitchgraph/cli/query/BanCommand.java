@@ -3,6 +3,7 @@ package io.stitchgraph.cli.query;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.BanResult;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.UnknownOutcomeException;
 import io.stitchgraph.platform.TerminalText;
 import java.io.IOException;
 import java.util.List;
@@ -55,11 +56,17 @@ public abstract sealed class BanCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         List<String> distinctNodes = nodes.stream().distinct().toList();
+        long usedVersion;
         BanResult result;
         try (StitchgraphClient client = connection.createClient()) {
-            result = basedOnVersion == null
-                    ? client.changeBans(distinctNodes, banned)
-                    : client.changeBans(distinctNodes, banned, basedOnVersion);
+            usedVersion = basedOnVersion == null ? client.readVersion() : basedOnVersion;
+            try {
+                result = client.changeBans(distinctNodes, banned, usedVersion);
+            } catch (UnknownOutcomeException e) {
+                output.printNote("to repeat the request without undoing a newer decision, add --based-on-version "
+                        + usedVersion);
+                throw e;
+            }
         }
         List<String> skippedNodes = result.skippedNodes();
         if (output.isJson()) {
@@ -67,11 +74,13 @@ public abstract sealed class BanCommand implements Callable<Integer> {
                 json.writeNumberField("version", result.version());
                 json.writeFieldName("skippedNodes");
                 json.writeArray(skippedNodes.toArray(String[]::new), 0, skippedNodes.size());
+                json.writeNumberField("basedOnVersion", usedVersion);
             });
         } else {
             output.printLine((banned ? "banned " : "unbanned ")
                     + TerminalText.formatCount(distinctNodes.size() - skippedNodes.size(), "node")
-                    + " (version " + result.version() + ")");
+                    + " (version " + result.version() + ")"
+                    + (banned ? "" : ", based on version " + usedVersion));
             skippedNodes.forEach(node -> output.printLine("skipped " + TerminalText.escapeText(node)));
         }
         output.flush();

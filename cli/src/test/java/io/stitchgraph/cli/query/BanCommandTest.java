@@ -19,12 +19,13 @@ class BanCommandTest {
     void reportsSkippedNodes(@TempDir Path directory) throws Exception {
         LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), 1, 2, TestPorts.reserveRange());
         try {
-            runCommand(cluster, 0, "ban", "card:1");
+            String banVersion = runCommand(cluster, 0, "ban", "card:1").replaceAll("(?s).*version (\\d+).*", "$1");
+            assertThat(runCommand(cluster, 0, "unban", "card:3")).endsWith(", based on version " + banVersion + "\n");
             assertThat(runCommand(cluster, 1, "unban", "card:1", "card:2", "--based-on-version=0"))
-                    .matches("unbanned 1 node \\(version \\d+\\)\nskipped card:1\n");
+                    .matches("unbanned 1 node \\(version \\d+\\), based on version 0\nskipped card:1\n");
             assertThat(runCommand(cluster, 1, "ban", "card:2", "--based-on-version=0", "--json"))
-                    .endsWith(",\"skippedNodes\":[\"card:2\"]}\n");
-            assertThat(runCommand(cluster, 0, "unban", "card:1", "--json")).endsWith(",\"skippedNodes\":[]}\n");
+                    .endsWith(",\"skippedNodes\":[\"card:2\"],\"basedOnVersion\":0}\n");
+            assertThat(runCommand(cluster, 0, "unban", "card:1", "--json")).contains(",\"skippedNodes\":[],");
         } finally {
             cluster.delete();
         }

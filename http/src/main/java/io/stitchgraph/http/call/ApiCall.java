@@ -14,7 +14,6 @@ import io.stitchgraph.http.request.Route;
 import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,24 +42,12 @@ public abstract class ApiCall {
     protected @Nullable Route route;
     protected long timeoutMillis = Query.DEFAULT_TIMEOUT_MILLIS;
 
-    private final RequestOrigin origin;
-    private final long earliestArrivalNanos;
-    private final long pipelineDelayNanos;
     private @Nullable ApiError error;
 
-    /** pipelineDelayNanos is the time from earliestArrivalNanos to the end of the request's predecessors, or 0. */
-    public ApiCall(
-            ThreadContext context,
-            RequestOrigin origin,
-            long startNanos,
-            long earliestArrivalNanos,
-            long pipelineDelayNanos) {
-        this.origin = origin;
-        this.pipelineDelayNanos = pipelineDelayNanos;
-        this.earliestArrivalNanos = earliestArrivalNanos;
+    public ApiCall(ThreadContext context) {
         this.context = context;
         reservation = context.admission().createReservation();
-        trace = new RequestTrace(startNanos);
+        trace = new RequestTrace(System.nanoTime());
     }
 
     public static ApiException createPayloadTooLarge() {
@@ -76,9 +63,6 @@ public abstract class ApiCall {
 
     /** Returns whether the client is known to expect no response any more. Thread-safe. */
     public abstract boolean isPeerClosed();
-
-    /** Runs task once {@link #isPeerClosed} reflects what the client has done until now, unless the call ends first. */
-    protected abstract void runAfterInput(Runnable task);
 
     public abstract String getRequestId();
 
@@ -122,29 +106,6 @@ public abstract class ApiCall {
     public final <T> void callService(Consumer<Callback<T>> call, Consumer<T> handler) {
         trace.startStep(RequestTrace.Step.SERVICE);
         context.toProtocolLoop().execute(new ServiceCall<>(call, handler));
-    }
-
-    /** Returns an upper bound of the time since the request reached the socket. Thread-safe. */
-    final long getMaxAgeNanos() {
-        return System.nanoTime() - earliestArrivalNanos;
-    }
-
-    /** Returns false only if the timeout has not passed. The wait behind pipelined requests takes none of it. Thread-safe. */
-    final boolean mayHaveTimedOut() {
-        return getMaxAgeNanos() - pipelineDelayNanos >= TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    }
-
-    final RequestOrigin getOrigin() {
-        return origin;
-    }
-
-    /** Passes whether the client had cancelled when this was called. It and handler run on the protocol loop. */
-    final void checkPeerClosed(Consumer<Boolean> handler) {
-        context.toHttpThread()
-                .execute(() -> runAfterInput(() -> {
-                    boolean isClosed = isPeerClosed();
-                    context.toProtocolLoop().execute(() -> handler.accept(isClosed));
-                }));
     }
 
     /** Runs task on a worker if isExpensive, else at once. */

@@ -8,7 +8,6 @@ import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
-import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RequestOrigin;
@@ -68,25 +67,14 @@ public final class GraphCalls {
     }
 
     private void submitBans(ApiCall call, GraphRequests.BanWrite write, Consumer<BanResult> handler) {
-        long timeoutMillis = call.getTimeoutMillis();
         var request = new BanRequest(
                 write.keys(),
                 write.banned(),
                 write.basedOnVersion(),
                 write.idempotencyKey(),
-                new BanSender(call),
+                new BanSender(),
                 write.export());
-        call.callService(
-                callback -> {
-                    long elapsedMillis = call.getElapsedMillis();
-                    if (elapsedMillis >= timeoutMillis) {
-                        callback.handleFailure(
-                                ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutMillis + " passed");
-                    } else {
-                        service.writeBans(request, timeoutMillis - elapsedMillis, callback);
-                    }
-                },
-                handler);
+        call.callService(callback -> service.writeBans(request, call.getRemainingMillis(), callback), handler);
     }
 
     public void readConnected(ApiCall call, byte[] first, byte[] second, ReadMode mode, Read.Format<Connected> format) {
@@ -127,40 +115,21 @@ public final class GraphCalls {
         call.getReservation().reserveBytes((long) keys.size() * RESULT_BYTES_PER_NODE);
     }
 
-    /** Owned by the protocol loop. */
+    /** A request without basedOnVersion is a ban, which applies whatever its client has done since. */
     private static final class BanSender implements BanRequest.Sender {
-        private final ApiCall call;
-        private boolean mayHaveBegun;
-
-        BanSender(ApiCall call) {
-            this.call = call;
-        }
-
         @Override
         public long getMaxAgeNanos() {
-            return call.getMaxAgeNanos();
+            return 0;
         }
 
         @Override
         public RequestOrigin getOrigin() {
-            return call.getOrigin();
+            return new RequestOrigin(0, 0);
         }
 
         @Override
         public void confirmWaiting(Callback<Boolean> callback) {
-            // The age is only an upper bound, so a 504 now could be early. The service sends it at the timeout.
-            boolean mayHaveTimedOut = call.mayHaveTimedOut();
-            call.checkPeerClosed(isClosed -> {
-                if (isClosed) {
-                    // INVALID_ARGUMENT says that nothing is stored.
-                    callback.handleFailure(
-                            mayHaveBegun ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT,
-                            "the client closed the connection before the response; keep it open or send basedOnVersion");
-                } else if (!mayHaveTimedOut) {
-                    mayHaveBegun = true;
-                    callback.handleSuccess(true);
-                }
-            });
+            callback.handleSuccess(true);
         }
     }
 }

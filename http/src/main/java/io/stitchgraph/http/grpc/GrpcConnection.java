@@ -27,7 +27,6 @@ import io.stitchgraph.http.admission.ConnectionLimiter;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.RequestHead;
 import io.stitchgraph.http.transport.Connection;
-import io.stitchgraph.http.transport.PollClock;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -56,10 +55,8 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
     private static final long MAX_CHECK_PERIOD_MILLIS = 1000;
 
     final StreamHub hub;
-    final PingBarrier pingBarrier = new PingBarrier(this::sendPing);
 
     private final SocketChannel channel;
-    private final PollClock.Tracker tracker;
     private final boolean isOverLimit;
     private final Http2Codec codec;
     private final ChannelHandlerContext codecContext;
@@ -73,7 +70,6 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
     GrpcConnection(SocketChannel channel, StreamHub hub, boolean isOverLimit) {
         this.channel = channel;
         this.hub = hub;
-        tracker = channel.pipeline().get(PollClock.Tracker.class);
         this.isOverLimit = isOverLimit;
         channel.config().setAllowHalfClosure(false);
         codec = Http2Codec.create(
@@ -102,10 +98,7 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
         ScheduledFuture<?> timer = channel.eventLoop()
                 .scheduleWithFixedDelay(
                         () -> checkProgress(periodMillis), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
-        channel.closeFuture().addListener(_ -> {
-            timer.cancel(false);
-            pingBarrier.handleClose().forEach(Runnable::run);
-        });
+        channel.closeFuture().addListener(_ -> timer.cancel(false));
     }
 
     @Override
@@ -227,22 +220,6 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
     @Override
     public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
         codec.markFrameDelivered();
-    }
-
-    /** The tasks run after the current read, because a client may put the acknowledgement before frames that it has queued. */
-    @Override
-    public void onPingAckRead(ChannelHandlerContext context, long data) {
-        codec.markFrameDelivered();
-        pingBarrier.handleAck(data).forEach(channel.eventLoop()::execute);
-    }
-
-    private void sendPing(long data) {
-        codec.encoder().writePing(codecContext, false, data, channel.newPromise());
-        scheduleFlush();
-    }
-
-    long getEarliestArrivalNanos() {
-        return tracker.getEarliestArrivalNanos();
     }
 
     @Override

@@ -6,16 +6,13 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Error;
 import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.admission.Admission;
-import io.stitchgraph.http.call.ArrivalLog;
 import io.stitchgraph.http.call.ThreadContext;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.Role;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,15 +38,12 @@ final class GrpcStream {
     private final AccessControl.Session session;
     private final ThreadContext context;
     private final Admission.Reservation backlogReservation;
-    private final ArrivalLog arrivals = new ArrivalLog();
 
     /** Input that no call has taken yet. */
     private ByteBuf backlog = Unpooled.EMPTY_BUFFER;
 
     private int unreturnedWindowBytes;
     private @Nullable StreamCall receivingCall;
-    private RequestOrigin lastOrigin =
-            new RequestOrigin(ThreadLocalRandom.current().nextLong(), 0);
     private boolean isInputEnded;
     private boolean isInputDiscarded;
 
@@ -129,10 +123,6 @@ final class GrpcStream {
                 + (receivingCall == null ? 0 : receivingCall.getReservation().getSmallRequestBytes());
     }
 
-    PingBarrier getPingBarrier() {
-        return connection.pingBarrier;
-    }
-
     /** Returns the connection's count at this stream's last completed write. */
     long getProgressCount() {
         return progressCount;
@@ -146,7 +136,6 @@ final class GrpcStream {
         unreturnedWindowBytes += data.readableBytes();
         recentInputBytes += data.readableBytes();
         isInputEnded |= isEnd;
-        arrivals.addInput(backlog.readableBytes(), data.readableBytes(), connection.getEarliestArrivalNanos());
         if (!backlog.isReadable()) {
             readMessages(data);
         }
@@ -210,15 +199,13 @@ final class GrpcStream {
                 if (input.readableBytes() < PREFIX_BYTES + Math.min(messageBytes, StreamCall.MAX_ID_FIELD_BYTES)) {
                     return;
                 }
-                ArrivalLog.Arrival arrival = arrivals.findArrival(input.readableBytes());
                 if (input.readByte() != 0) {
                     discardInput(new ApiException(ApiError.UNSUPPORTED_MEDIA_TYPE, "messages must not be compressed"));
                     break;
                 }
                 input.skipBytes(Integer.BYTES);
                 openCallCount++;
-                lastOrigin = lastOrigin.createNext();
-                receivingCall = new StreamCall(connection.hub, this, lastOrigin, messageBytes, arrival);
+                receivingCall = new StreamCall(connection.hub, this, messageBytes);
                 receivingCall.admitMessage(input);
             }
             StreamCall call = receivingCall;

@@ -195,7 +195,8 @@ final class ProtobufRequest {
             if (banned == null) {
                 throw ApiException.createInvalidArgument("banned is required");
             }
-            return new GraphRequests.BanWrite(keys, banned, basedOnVersion, idempotencyKey, null);
+            return new GraphRequests.BanWrite(keys, banned, basedOnVersion, idempotencyKey, null)
+                    .requireVersionOfUnban("based_on_version");
         });
     }
 

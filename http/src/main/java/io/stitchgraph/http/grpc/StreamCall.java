@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.stitchgraph.http.call.ApiCall;
-import io.stitchgraph.http.call.ArrivalLog;
 import io.stitchgraph.http.call.GraphCalls;
 import io.stitchgraph.http.metrics.RequestTrace;
 import io.stitchgraph.http.request.ApiException;
@@ -13,7 +12,6 @@ import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.RequestHead;
 import io.stitchgraph.http.request.Route;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.schema.Request;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -37,10 +35,9 @@ final class StreamCall extends ApiCall {
     private long id;
     private String requestId = "";
     private boolean isResponseStarted;
-    private boolean hasAwaitedPing;
 
-    StreamCall(StreamHub hub, GrpcStream stream, RequestOrigin origin, long messageBytes, ArrivalLog.Arrival arrival) {
-        super(hub.context, origin, arrival.readNanos(), arrival.earliestNanos(), /* pipelineDelayNanos= */ 0);
+    StreamCall(StreamHub hub, GrpcStream stream, long messageBytes) {
+        super(hub.context);
         calls = hub.calls;
         this.stream = stream;
         this.messageBytes = messageBytes;
@@ -160,9 +157,6 @@ final class StreamCall extends ApiCall {
     public void sendResult(ByteBuf content) {
         reserveResponse(content, CALL_OVERHEAD_BYTES);
         isResponseStarted = true;
-        if (hasAwaitedPing) {
-            stream.getPingBarrier().removeTasks(this);
-        }
         trace.startStep(RequestTrace.Step.SEND);
         stream.sendResponse(this, content);
     }
@@ -186,16 +180,6 @@ final class StreamCall extends ApiCall {
     @Override
     public boolean isPeerClosed() {
         return stream.isClosed();
-    }
-
-    @Override
-    protected void runAfterInput(Runnable task) {
-        if (isPeerClosed()) {
-            task.run();
-        } else if (!isResponseStarted) {
-            hasAwaitedPing = true;
-            stream.getPingBarrier().addTask(this, task);
-        }
     }
 
     @Override

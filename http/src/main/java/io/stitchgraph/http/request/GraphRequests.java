@@ -36,7 +36,17 @@ public final class GraphRequests {
             boolean banned,
             OptionalLong basedOnVersion,
             String idempotencyKey,
-            @Nullable SourceExport export) {}
+            @Nullable SourceExport export) {
+        /** Returns this, or throws the refusal of an unban without a version. fieldName is the protocol's name for it. */
+        public BanWrite requireVersionOfUnban(String fieldName) {
+            if (!banned && basedOnVersion.isEmpty()) {
+                throw ApiException.createInvalidArgument(fieldName
+                        + " is required if banned is false, so that a delayed unban cannot lift a newer ban;"
+                        + " send the version of the read that showed the ban");
+            }
+            return this;
+        }
+    }
 
     private final KeyValidator validator;
 
@@ -120,11 +130,12 @@ public final class GraphRequests {
             }
         }
         return new BanWrite(
-                reader.requireField("nodes", keys),
-                reader.requireField("banned", banned),
-                basedOnVersion == null ? OptionalLong.empty() : OptionalLong.of(basedOnVersion),
-                idempotencyKey,
-                null);
+                        reader.requireField("nodes", keys),
+                        reader.requireField("banned", banned),
+                        basedOnVersion == null ? OptionalLong.empty() : OptionalLong.of(basedOnVersion),
+                        idempotencyKey,
+                        null)
+                .requireVersionOfUnban("basedOnVersion");
     }
 
     public static List<byte[]> readBanKeys(JsonReader reader) throws IOException {

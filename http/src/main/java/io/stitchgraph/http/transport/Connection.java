@@ -31,9 +31,7 @@ import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.RequestHead;
 import io.stitchgraph.http.request.Route;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import java.io.IOException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -77,8 +75,6 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
     private final ScheduledFuture<?> timer;
 
     private @Nullable Exchange exchange;
-    private RequestOrigin lastOrigin =
-            new RequestOrigin(ThreadLocalRandom.current().nextLong(), 0);
     private boolean isDraining;
     private boolean isRequestReceived;
     private boolean isResponseWritten;
@@ -98,7 +94,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
         this.dispatcher = dispatcher;
         this.isOverLimit = isOverLimit;
         isLoopback = channel.localAddress().getAddress().isLoopbackAddress();
-        decoder = new PausableRequestDecoder(channel.pipeline().get(PollClock.Tracker.class));
+        decoder = new PausableRequestDecoder();
         channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
         writer = new ResponseWriter(channel, context.clusterId(), this::handleResponseEnd);
         long periodMillis = context.limits().stallTimeoutMillis() / CHECKS_PER_STALL_TIMEOUT;
@@ -145,14 +141,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
     }
 
     private Exchange startExchange() {
-        lastOrigin = lastOrigin.createNext();
-        exchange = new Exchange(
-                context,
-                dispatcher,
-                writer,
-                lastOrigin,
-                decoder.getEarliestArrivalNanos(),
-                decoder.getPipelineDelayNanos());
+        exchange = new Exchange(context, dispatcher, writer);
         isRequestReceived = false;
         isResponseWritten = false;
         receivedBodyBytes = 0;

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.util.concurrent.EventExecutor;
 import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.call.ApiCall;
 import io.stitchgraph.http.call.ThreadContext;
@@ -20,7 +19,6 @@ import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.RequestBody;
 import io.stitchgraph.http.request.RequestHead;
 import io.stitchgraph.http.request.Route;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -59,14 +57,8 @@ public final class Exchange extends ApiCall {
     private long declaredBodyBytes;
     private boolean isRefusalDelayed;
 
-    Exchange(
-            ThreadContext context,
-            Dispatcher dispatcher,
-            ResponseWriter writer,
-            RequestOrigin origin,
-            long earliestArrivalNanos,
-            long pipelineDelayNanos) {
-        super(context, origin, System.nanoTime(), earliestArrivalNanos, pipelineDelayNanos);
+    Exchange(ThreadContext context, Dispatcher dispatcher, ResponseWriter writer) {
+        super(context);
         this.dispatcher = dispatcher;
         this.writer = writer;
     }
@@ -164,14 +156,6 @@ public final class Exchange extends ApiCall {
     @Override
     public boolean isPeerClosed() {
         return writer.isPeerClosed();
-    }
-
-    /** A poll reports the end of the input at once. A task that a scheduled task schedules runs after the next poll. */
-    @Override
-    protected void runAfterInput(Runnable task) {
-        EventExecutor thread = context.httpThread();
-        Runnable scheduleTask = () -> thread.schedule(task, 0, TimeUnit.NANOSECONDS);
-        thread.schedule(scheduleTask, 0, TimeUnit.NANOSECONDS);
     }
 
     /** Returns an empty string if there is none. */

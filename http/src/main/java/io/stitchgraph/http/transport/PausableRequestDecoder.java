@@ -10,10 +10,8 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import io.netty.util.ByteProcessor;
-import io.stitchgraph.http.call.ArrivalLog;
 import io.stitchgraph.http.request.Limits;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +31,6 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
     /** An ordinary head stays below this, and the connection limit bounds those. */
     private static final int UNCOUNTED_BYTES = 4 << 10;
 
-    private final PollClock.Tracker tracker;
-    private final ArrivalLog arrivals = new ArrivalLog();
-    private long earliestArrivalNanos;
-
-    /** When the last pause that deferred input ended. */
-    private OptionalLong resumeNanos = OptionalLong.empty();
-
     private int fieldCount;
 
     /** The input of the current request that is not content. */
@@ -53,22 +44,11 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
     private boolean isShutdownDeferred;
     private @Nullable ChannelHandlerContext deferredInputContext;
 
-    PausableRequestDecoder(PollClock.Tracker tracker) {
+    PausableRequestDecoder() {
         super(new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEAD_PART_BYTES)
                 .setMaxHeaderSize(MAX_HEAD_PART_BYTES)
                 .setMaxChunkSize(Limits.PROGRESS_BYTES));
-        this.tracker = tracker;
-    }
-
-    /** Returns a time before which the first byte of the current request had not reached the socket. */
-    long getEarliestArrivalNanos() {
-        return earliestArrivalNanos;
-    }
-
-    /** Returns the time from {@link #getEarliestArrivalNanos} to the end of the current request's predecessors, or 0. */
-    long getPipelineDelayNanos() {
-        return Math.max(0, resumeNanos.orElse(earliestArrivalNanos) - earliestArrivalNanos);
     }
 
     /** Returns true from the first byte of a request until {@link #pause}. */
@@ -97,7 +77,6 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
             return;
         }
         deferredInputContext = null;
-        resumeNanos = OptionalLong.of(System.nanoTime());
         try {
             channelRead(context, Unpooled.EMPTY_BUFFER);
             if (isShutdownDeferred) {
@@ -110,13 +89,6 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
         if (deferredInputContext == null) {
             context.channel().config().setAutoRead(true);
         }
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-        arrivals.addInput(
-                actualReadableBytes(), ((ByteBuf) message).readableBytes(), tracker.getEarliestArrivalNanos());
-        super.channelRead(context, message);
     }
 
     @Override
@@ -133,7 +105,6 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
             if (!input.isReadable()) {
                 return;
             }
-            earliestArrivalNanos = arrivals.findArrival(input.readableBytes()).earliestNanos();
         }
         isInRequest = true;
         int startIndex = input.readerIndex();
