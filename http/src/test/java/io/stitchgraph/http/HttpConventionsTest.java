@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.RequestHead;
+import io.stitchgraph.protocol.api.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -32,6 +33,23 @@ class HttpConventionsTest {
     @BeforeEach
     void connect() throws IOException {
         client = server.connect();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/v1/component?node=a",
+                "/v1/component",
+                "/v1/export",
+                "/v1/status",
+                "/health/ready",
+                "/metrics",
+                "/missing"
+            })
+    void forbidsCachingOfResultsAndErrors(String target) throws IOException {
+        assertThat(client.get(target).headers()).containsEntry("cache-control", "no-store");
+        server.service.failure = ErrorCode.UNAVAILABLE;
+        assertThat(client.get(target).headers()).containsEntry("cache-control", "no-store");
     }
 
     @Test

@@ -77,7 +77,7 @@ public final class StaticEndpoints {
         HttpHeaders headers = ResponseWriter.createHeaders(
                         requireNonNull(CONTENT_TYPES.get(resourceName.substring(resourceName.lastIndexOf('.') + 1))))
                 .add(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
-                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
                 .add("x-content-type-options", "nosniff")
                 .add("referrer-policy", "same-origin");
         exchange.compute(

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Connection;
@@ -273,6 +274,7 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
         return new DefaultHttp2Headers()
                 .status(HttpResponseStatus.OK.codeAsText())
                 .add(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE)
+                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .add(RequestHead.CLUSTER_ID, hub.context.clusterId())
                 .add("grpc-accept-encoding", "identity");
     }

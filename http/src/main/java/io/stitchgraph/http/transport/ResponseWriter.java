@@ -37,7 +37,7 @@ public final class ResponseWriter {
     static final int HEADROOM_BYTES = 256 + RequestHead.MAX_REQUEST_ID_LENGTH;
 
     private static final byte[] OK_HEAD_PREFIX =
-            "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ndate: ".getBytes(US_ASCII);
+            "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncache-control: no-store\r\ndate: ".getBytes(US_ASCII);
     private static final byte[] REQUEST_ID_PREFIX = "\r\nx-request-id: ".getBytes(US_ASCII);
     private static final byte[] CLUSTER_ID_PREFIX = ("\r\n" + RequestHead.CLUSTER_ID + ": ").getBytes(US_ASCII);
     private static final byte[] CONTENT_LENGTH_PREFIX = "\r\ncontent-length: ".getBytes(US_ASCII);
@@ -67,8 +67,11 @@ public final class ResponseWriter {
         encoderContext = channel.pipeline().context(HttpResponseEncoder.class);
     }
 
+    /** The headers forbid caching, because a proxy would pass an old answer or error off as a fresh one. */
     public static HttpHeaders createHeaders(CharSequence contentType) {
-        return HEADERS.newHeaders().add(HttpHeaderNames.CONTENT_TYPE, contentType);
+        return HEADERS.newHeaders()
+                .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     }
 
     void prepareResponse(RequestHead head) {
