@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +57,20 @@ class DataDirectoryTest {
             }
             assertThat(file).hasBinaryContent(original);
         }
+    }
+
+    /** Golden bytes of release 0.5.0. Never change them. */
+    @Test
+    void readsReleasedIdentity() throws IOException {
+        Path releasedPath = Files.createDirectory(path.resolve("released"));
+        Files.write(
+                releasedPath.resolve("identity"),
+                HexFormat.of()
+                        .parseHex("0100000030103236633639636561633531346337343101300131013303353132033130300434303936"
+                                + "023235086464333264356131a565c221"));
+
+        assertThatThrownBy(() -> DataDirectory.open(releasedPath, createConfig("26c69ceac514c741", 0, 3), CONFIG_FILE))
+                .hasMessageContaining("was created with windowEntryCount=512, but the configuration has");
     }
 
     @Test

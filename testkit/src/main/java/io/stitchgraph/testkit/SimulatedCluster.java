@@ -24,7 +24,12 @@ public final class SimulatedCluster {
     private final SimulatedNetwork network;
 
     public SimulatedCluster(long seed) {
-        clusterId = "seed" + Long.toUnsignedString(seed);
+        this(seed, "seed" + Long.toUnsignedString(seed));
+    }
+
+    /** For disks with the files of a real cluster, which are bound to its clusterId. */
+    public SimulatedCluster(long seed, String clusterId) {
+        this.clusterId = clusterId;
         random = new SplittableRandom(seed);
         network = new SimulatedNetwork(scheduler, random.split());
     }
