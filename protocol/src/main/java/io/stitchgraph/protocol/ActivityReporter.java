@@ -16,7 +16,7 @@ record ActivityReporter(ServerContext context, LocalReplicas replicas, JobRunner
         if (context.platform().diskBudget().getMergeBudget().isPermitHeld()) {
             activities.add("full merge");
         }
-        if (context.snapshotLimiter().isJobRunning()) {
+        if (replicas.isWritingSnapshot()) {
             activities.add("snapshot write");
         }
         replicas.getShards().values().forEach(shard -> addShardActivities(shard, activities));

@@ -7,7 +7,9 @@ import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.Messenger;
+import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.RecoveryEpochsMessage.Announcement;
 import io.stitchgraph.protocol.message.RecoveryEpochsMessage.Attestation;
@@ -15,6 +17,7 @@ import io.stitchgraph.protocol.message.ReleaseMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.protocol.shard.label.LabelResources;
 import io.stitchgraph.replication.ElectionHints;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
@@ -55,6 +58,7 @@ final class LocalReplicas {
     private final ServerContext context;
     private final Placement foundingPlacement;
     private final ReplicationHost host;
+    private final LabelResources labelResources;
     private final RootLink rootLink;
     private final Directory historyDirectory;
     private final Directory scratchDirectory;
@@ -84,6 +88,7 @@ final class LocalReplicas {
         this.context = context;
         this.foundingPlacement = foundingPlacement;
         this.host = host;
+        labelResources = new LabelResources(context);
         this.rootLink = rootLink;
         Directory dataDirectory = context.platform().dataDirectory();
         dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
@@ -96,6 +101,19 @@ final class LocalReplicas {
         newestPlacement = context.view().getPlacement();
         newestServerIds = newestPlacement.getServerIds();
         host.getScrubber().addTarget(() -> this::scrubPlacement);
+    }
+
+    void registerHandlers(MessageRouter router) {
+        router.addHandler(ReleaseMessage.class, releaser::handleMessage);
+        router.addObserver(MonitorMessage.Probe.class, labelResources.fetchLimiter()::handleProbe);
+        router.addHandler(RecoveryCheckMessage.FetchPositions.class, (senderId, fetch) -> {
+            context.view().observeVersion(fetch.rootVersion());
+            context.send(senderId, getRecoveryPositions());
+        });
+    }
+
+    boolean isWritingSnapshot() {
+        return labelResources.snapshotLimiter().isJobRunning();
     }
 
     ReplicationHost getHost() {
@@ -117,7 +135,7 @@ final class LocalReplicas {
     }
 
     /** While the {@link ComparisonGate} is closed, the result only makes the root's audit wait. */
-    RecoveryCheckMessage.Positions getRecoveryPositions() {
+    private RecoveryCheckMessage.Positions getRecoveryPositions() {
         if (comparisonGate.isClosed()) {
             return RecoveryCheckMessage.Positions.createUnloaded(shards.keySet());
         }
@@ -232,10 +250,6 @@ final class LocalReplicas {
                 this::adoptPlacement);
     }
 
-    void handleRelease(int senderId, ReleaseMessage message) {
-        releaser.handleMessage(senderId, message);
-    }
-
     private void scrubPlacement(Scrubber.StepListener listener) {
         Announcement expected = createAnnouncement();
         context.runOnWorker(worker, () -> placementFile.repairFile(expected), wasDamaged -> {
@@ -328,6 +342,7 @@ final class LocalReplicas {
                     groupId,
                     new ShardReplica(
                             context,
+                            labelResources,
                             groupId,
                             rootLink,
                             scratch,

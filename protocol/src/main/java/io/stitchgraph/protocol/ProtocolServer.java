@@ -8,7 +8,6 @@ import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.HandoverState;
-import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.audit.AuditJob;
@@ -27,32 +26,25 @@ import io.stitchgraph.protocol.job.WorkerPlanner;
 import io.stitchgraph.protocol.link.FrameRouter;
 import io.stitchgraph.protocol.load.BulkLoads;
 import io.stitchgraph.protocol.message.CallRequest;
-import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
-import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.GatewayRequest;
-import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.JobMessage;
 import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.MonitorMessage;
-import io.stitchgraph.protocol.message.RankingMessage;
-import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.RecoveryEpochsMessage.Announcement;
-import io.stitchgraph.protocol.message.ReleaseMessage;
-import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
-import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
-import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.monitor.ServerMonitor;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
-import io.stitchgraph.protocol.root.RootReplica;
+import io.stitchgraph.protocol.root.RootRoutes;
 import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.protocol.shard.ShardRoutes;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.host.ReplicationHost;
@@ -60,17 +52,17 @@ import io.stitchgraph.storage.edge.EdgeStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One server's whole protocol: a gateway, a link to the root and some replicas. This class builds them and routes each
- * message to its receiver. It takes time, disk, network and randomness from a {@link Platform}, so the server process
+ * One server's whole protocol: a gateway, a link to the root and some replicas. This class builds them, and
+ * each registers its handlers with the {@link MessageRouter}. It takes time, disk, network and randomness from a {@link Platform}, so the server process
  * and the simulator run the same code. Owned by the event loop.
  */
 public final class ProtocolServer implements Network.Listener, Gateway.Administration {
     private final FrameRouter router;
+    private final MessageRouter messageRouter = new MessageRouter();
     private final Messenger messenger;
     private final ServerContext context;
     private final ReplicationHost host;
@@ -89,7 +81,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         Platform platform = basePlatform.withNetwork(router);
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
         DataUpgrade.bindFiles(platform, settings, serverId, foundingPlacement);
-        messenger = new Messenger(serverId, platform.loop(), platform.network(), this::handleMessage);
+        messenger = new Messenger(serverId, platform.loop(), platform.network(), messageRouter::handleMessage);
         Announcement stored = new PlacementFile(platform, serverId).readContent(foundingPlacement);
         context = new ServerContext(
                 serverId,
@@ -129,6 +121,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                         jobHost, new AuditSource(context, this::findServingShard, gateway::readSummary)));
         context.view()
                 .addExclusionListener(() -> replicas.getShards().values().forEach(ShardReplica::handleExclusionChange));
+        registerHandlers();
     }
 
     /**
@@ -226,113 +219,57 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         return unverified.size();
     }
 
-    private void handleMessage(int senderId, Message message) {
-        if (message instanceof CallRequest
-                || message instanceof CallResponse
-                || message instanceof StreamMessage.Forward(RootCommand.Report _)) {
-            rootLink.markActive();
-        }
-        switch (message) {
-            case CallRequest request -> handleCall(new Caller(messenger, senderId, request.callId()), request);
-            case CallResponse response -> gateway.handleResponse(senderId, response);
-            case Message.Replication replication -> {
-                if (!isSuspended()) {
-                    host.handleMessage(senderId, replication.payload().openReader());
-                }
+    private void registerHandlers() {
+        RootRoutes.registerHandlers(messageRouter, replicas::getRoot);
+        ShardRoutes.registerHandlers(messageRouter, this::findServingShard);
+        gateway.registerHandlers(messageRouter);
+        replicas.registerHandlers(messageRouter);
+        rootLink.registerHandlers(messageRouter);
+        messageRouter.addHandler(CallRequest.class, this::handleCall);
+        messageRouter.addHandler(Message.Replication.class, this::handleReplication);
+        messageRouter.addHandler(JobMessage.class, jobHost::handleMessage);
+        messageRouter.addHandler(MonitorMessage.class, monitor::handleMessage);
+        messageRouter.addHandler(
+                RecoveryCheckMessage.Suspension.class,
+                (_, suspension) ->
+                        context.view().setSuspension(suspension.groupId(), suspension.reason(), context.getNanoTime()));
+        messageRouter.addHandler(
+                RootCommand.SetPlacement.class,
+                (senderId, change) -> recoveryEpochsFilter.handlePlacement(senderId, change.placement()));
+        messageRouter.addHandler(Announcement.class, (senderId, applied) -> {
+            if (senderId != context.serverId()) {
+                throw new CorruptDataException("an announcement of serverId=" + senderId + " must begin its frame");
             }
-            case ReadVersionMessage.Query query
-            when query.isForRoot() -> callRoot(root -> root.handleReadVersionQuery(senderId, query.roundId()));
-            case ReadVersionMessage readVersion -> gateway.handleReadVersionMessage(senderId, readVersion);
-            case WitnessMessage.Survivor survivor -> callRoot(root -> root.handleSurvivor(senderId, survivor));
-            case WitnessMessage answer -> callShard(answer.shardId(), shard -> shard.handleWitnessMessage(answer));
-            case ComparisonMessage comparison ->
-                callShard(comparison.shardId(), shard -> shard.handleComparison(senderId, comparison));
-            case RecoveryCheckMessage audit -> handleRecoveryCheckMessage(senderId, audit);
-            case RankingMessage.Query query ->
-                callShard(query.request().shardId(), shard -> shard.handleRankingRequest(senderId, query.request()));
-            case RankingMessage.Answer answer -> callRoot(root -> root.handleRankingResult(answer.result()));
-            case JobMessage job -> jobHost.handleMessage(senderId, job);
-            case MonitorMessage monitoring -> monitor.handleMessage(senderId, monitoring);
-            case StreamMessage stream -> handleStreamMessage(senderId, stream);
-            case RootCommand.SetPlacement change -> recoveryEpochsFilter.handlePlacement(senderId, change.placement());
-            case Announcement applied
-            when senderId == context.serverId() -> recoveryEpochsFilter.handleRootRecoveryEpochs(applied);
-            case ReleaseMessage release -> replicas.handleRelease(senderId, release);
-            case RootCommand command -> callRoot(root -> root.handleCommand(command));
-            case ShardUpdate update -> callShard(update.shardId(), shard -> shard.handleUpdate(update));
-            case ReplicaMessage.FetchDeltas fetch
-            when fetch.isForRoot() -> callRoot(root -> root.handleFetch(senderId, fetch));
-            case ReplicaMessage forShard ->
-                callShard(forShard.shardId(), shard -> shard.handleMessage(senderId, forShard));
-            default ->
-                throw new CorruptDataException(
-                        "a frame may not hold a bare " + message.getClass().getName());
+            recoveryEpochsFilter.handleRootRecoveryEpochs(applied);
+        });
+        messageRouter.addHandler(StreamMessage.Metadata.class, (_, metadata) -> {
+            rootLink.handleMetadata(metadata);
+            gateway.handleNewMetadata();
+        });
+        messageRouter.addHandler(StreamMessage.FetchPlacement.class, (senderId, fetch) -> {
+            recoveryEpochsFilter.handlePlacementFetch(senderId, fetch);
+            gossip.handleFetch(senderId, fetch);
+        });
+    }
+
+    private void handleReplication(int senderId, Message.Replication replication) {
+        if (!isSuspended()) {
+            host.handleMessage(senderId, replication.payload().openReader());
         }
     }
 
-    private void handleStreamMessage(int senderId, StreamMessage message) {
-        switch (message) {
-            case StreamMessage.VersionUpdate versionUpdate -> rootLink.handleVersionUpdate(senderId, versionUpdate);
-            case StreamMessage.Subscribe request
-            when request.isForRoot() -> callRoot(root -> root.handleSubscribe(senderId, request));
-            case StreamMessage.Subscribe request -> rootLink.handleSubscribe(senderId, request);
-            case StreamMessage.Subscribers subscribers -> callRoot(root -> root.handleSubscribers(subscribers));
-            case StreamMessage.Forward forward -> rootLink.sendCommandDirectly(forward.command());
-            case StreamMessage.Deliver deliver -> context.send(deliver.gatewayId(), deliver.response());
-            case StreamMessage.ClusterOverview overview -> rootLink.handleOverview(overview);
-            case StreamMessage.Metadata metadata -> {
-                rootLink.handleMetadata(metadata);
-                gateway.handleNewMetadata();
-            }
-            case StreamMessage.FetchPlacement fetch -> {
-                recoveryEpochsFilter.handlePlacementFetch(senderId, fetch);
-                gossip.handleFetch(senderId, fetch);
-            }
-        }
-    }
-
-    private void handleRecoveryCheckMessage(int senderId, RecoveryCheckMessage message) {
-        switch (message) {
-            case RecoveryCheckMessage.Suspension suspension ->
-                context.view().setSuspension(suspension.groupId(), suspension.reason(), context.getNanoTime());
-            case RecoveryCheckMessage.FetchAssignments fetch ->
-                callRoot(root -> root.handleFetchAssignments(senderId, fetch.shardId()));
-            case RecoveryCheckMessage.Assignments assignments ->
-                callShard(assignments.update().shardId(), shard -> shard.handleFetchedAssignments(assignments));
-            case RecoveryCheckMessage.FetchPositions fetch -> {
-                context.view().observeVersion(fetch.rootVersion());
-                context.send(senderId, replicas.getRecoveryPositions());
-            }
-            case RecoveryCheckMessage.Positions positions ->
-                callRoot(root -> root.handleRecoveryPositions(senderId, positions));
-        }
-    }
-
-    private void handleCall(Caller caller, CallRequest request) {
+    private void handleCall(int senderId, CallRequest request) {
+        var caller = new Caller(messenger, senderId, request.callId());
         ShardReplica shard = findServingShard(request.groupId());
-        RootReplica root = replicas.getRoot();
         if (request.groupRequest() instanceof GatewayRequest.FindRepeats search) {
             gateway.answerRepeatSearch(caller, search);
         } else if (request.groupRequest() instanceof GatewayRequest.UnresolvedAppend append
                 && shard != null
                 && shard.getReplica().isLeader()) {
             gateway.resolveAppend(
-                    caller,
-                    append,
-                    resolved -> handleCall(caller, new CallRequest(request.callId(), request.groupId(), resolved)));
-        } else if (shard != null) {
-            shard.handleCall(caller, request.groupRequest());
-        } else if (root != null
-                && request.groupRequest() instanceof GroupRequest.ChangePlacement(PlacementChange change)) {
-            root.changePlacement(caller, change);
-        } else if (root != null && request.groupRequest() instanceof GroupRequest.ChangeRestore change) {
-            root.changeRestore(caller, change.step());
-        } else if (root != null && request.groupRequest() instanceof StageRequest.ForRoot call) {
-            root.changeStage(caller, call);
-        } else if (root != null && request.groupRequest() instanceof GroupRequest.ManageOperations call) {
-            root.manageOperations(caller, call.request());
+                    caller, append, resolved -> messageRouter.handleCall(caller, request.groupId(), resolved));
         } else {
-            caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
+            messageRouter.handleCall(caller, request.groupId(), request.groupRequest());
         }
     }
 
@@ -344,7 +281,10 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
         gateway.handleVersionUpdate(versionUpdate);
         for (ShardUpdate update : versionUpdate.shardUpdates()) {
-            callShard(update.shardId(), shard -> shard.handleUpdate(update));
+            ShardReplica shard = findServingShard(update.shardId());
+            if (shard != null) {
+                shard.handleUpdate(update);
+            }
         }
     }
 
@@ -370,19 +310,5 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     private boolean isSuspended() {
         return monitor.getSuspensionReason() != null;
-    }
-
-    private void callRoot(Consumer<RootReplica> action) {
-        RootReplica root = replicas.getRoot();
-        if (root != null) {
-            action.accept(root);
-        }
-    }
-
-    private void callShard(int shardId, Consumer<ShardReplica> action) {
-        ShardReplica shard = findServingShard(shardId);
-        if (shard != null) {
-            action.accept(shard);
-        }
     }
 }

@@ -4,7 +4,10 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import static io.stitchgraph.replication.Timeouts.UNAVAILABLE_NANOS;
 
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.message.CallRequest;
+import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
@@ -71,6 +74,22 @@ public final class RootLink {
         activityNanos = upstreamNanos;
         placementFetchNanos = upstreamNanos;
         context.view().addExclusionListener(this::updateCandidates);
+    }
+
+    public void registerHandlers(MessageRouter router) {
+        router.addHandler(StreamMessage.VersionUpdate.class, this::handleVersionUpdate);
+        router.addHandler(StreamMessage.Subscribe.class, request -> !request.isForRoot(), this::handleSubscribe);
+        router.addHandler(StreamMessage.ClusterOverview.class, (_, overview) -> handleOverview(overview));
+        router.addHandler(
+                StreamMessage.Deliver.class, (_, deliver) -> context.send(deliver.gatewayId(), deliver.response()));
+        router.addHandler(StreamMessage.Forward.class, (_, forward) -> {
+            if (forward.command() instanceof RootCommand.Report) {
+                markActive();
+            }
+            sendCommandDirectly(forward.command());
+        });
+        router.addObserver(CallRequest.class, (_, _) -> markActive());
+        router.addObserver(CallResponse.class, (_, _) -> markActive());
     }
 
     /** listener receives the ids of the servers to which each renewal goes, and what it sends them shares its frames. */

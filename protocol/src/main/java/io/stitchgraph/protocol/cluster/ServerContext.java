@@ -10,7 +10,10 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** What every role on one server shares. Owned by the event loop. */
+/**
+ * The settings of a server, and the services that all of its roles use. State that only one role needs belongs in that
+ * role's package. Owned by the event loop.
+ */
 public record ServerContext(
         int serverId,
         Platform platform,
@@ -18,35 +21,9 @@ public record ServerContext(
         Partitioner partitioner,
         Messenger messenger,
         ClusterView view,
-        long[] counters,
-        SnapshotLimiter snapshotLimiter,
-        ActivationLimiter activationLimiter,
-        DeltaBudget deltaBudget,
-        FetchLimiter fetchLimiter) {
+        long[] counters) {
     /** One millisecond. All durations in the protocol are in nanoseconds. */
     public static final long MILLISECOND = 1_000_000;
-
-    public ServerContext(
-            int serverId,
-            Platform platform,
-            ClusterSettings settings,
-            Partitioner partitioner,
-            Messenger messenger,
-            ClusterView view,
-            long[] counters) {
-        this(
-                serverId,
-                platform,
-                settings,
-                partitioner,
-                messenger,
-                view,
-                counters,
-                new SnapshotLimiter(platform.loop()),
-                new ActivationLimiter(),
-                new DeltaBudget(platform.memory()),
-                new FetchLimiter(platform.loop(), messenger, view));
-    }
 
     public long getNanoTime() {
         return platform.loop().getNanoTime();

@@ -53,6 +53,7 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GatewayRequest;
 import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.metadata.RestoreState;
@@ -136,8 +137,9 @@ public final class Gateway implements GraphService {
         return stageCalls;
     }
 
-    public void handleResponse(int senderId, CallResponse response) {
-        services.dispatcher().handleResponse(senderId, response);
+    public void registerHandlers(MessageRouter router) {
+        router.addHandler(CallResponse.class, services.dispatcher()::handleResponse);
+        router.addHandler(ReadVersionMessage.class, services.readVersions()::handleMessage);
     }
 
     public void answerRepeatSearch(Caller caller, GatewayRequest.FindRepeats search) {
@@ -148,10 +150,6 @@ public final class Gateway implements GraphService {
     public void resolveAppend(
             Caller caller, GatewayRequest.UnresolvedAppend append, Consumer<GroupRequest> onResolved) {
         sources.resolveAppend(caller, append, onResolved);
-    }
-
-    public void handleReadVersionMessage(int senderId, ReadVersionMessage message) {
-        services.readVersions().handleMessage(senderId, message);
     }
 
     public void handleNewMetadata() {

@@ -115,10 +115,7 @@ public final class ServerMonitor {
     public void handleMessage(int senderId, MonitorMessage message) {
         long nowNanos = context.getNanoTime();
         switch (message) {
-            case MonitorMessage.Probe probe -> {
-                prober.handleProbe(senderId, probe);
-                context.fetchLimiter().handleProbe(senderId, probe);
-            }
+            case MonitorMessage.Probe probe -> prober.handleProbe(senderId, probe);
             case Reports(List<AgedReport> reports) -> {
                 contactNanos = nowNanos;
                 reporterNanos.put(senderId, nowNanos);

@@ -25,6 +25,7 @@ import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
+import io.stitchgraph.protocol.shard.label.LabelResources;
 import io.stitchgraph.protocol.shard.label.LabelStore;
 import io.stitchgraph.protocol.shard.leader.ShardLeader;
 import io.stitchgraph.protocol.shard.log.ShardEntry;
@@ -87,6 +88,7 @@ public final class ShardReplica implements StateMachine {
     /** historyDirectory is called on historyWorker. */
     public ShardReplica(
             ServerContext context,
+            LabelResources labelResources,
             int shardId,
             RootLink rootLink,
             Directory scratchDirectory,
@@ -102,6 +104,7 @@ public final class ShardReplica implements StateMachine {
         log = new ShardLog(context, shardId, scratchDirectory, this::handleDamage, this::handleMismatch);
         follower = new DeltaFollower(
                 context,
+                labelResources,
                 shardId,
                 historyDirectory,
                 historyWorker,

@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
+import io.stitchgraph.protocol.shard.label.LabelResources;
 import io.stitchgraph.testkit.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ public final class RecordingServer {
     public record Sent<T>(int receiverId, T message) {}
 
     public final ServerContext context;
+    public final LabelResources labelResources;
 
     private final SimulatedCluster machines = new SimulatedCluster(1);
     private final List<Sent<Message>> sentMessages = new ArrayList<>();
@@ -45,6 +47,7 @@ public final class RecordingServer {
                         (_, message) -> sentMessages.add(new Sent<>(serverId, message))),
                 new ClusterView(serverId, settings, PlacementPlanner.createFoundingPlacement(settings)),
                 new long[Counter.values().length]);
+        labelResources = new LabelResources(context);
         machines.getNetwork().setFilter((_, receiverId, frame) -> {
             var reader = new ByteReader(frame);
             reader.readByte(); // The wire version.

@@ -42,6 +42,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     private record Waiter(long version, long startNanos, Runnable task) {}
 
     private final ServerContext context;
+    private final LabelResources resources;
     private final LabelStore labels;
     private final DeltaSources sources;
     private final HistoryRepair repair;
@@ -84,6 +85,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     /** @param onStageProgress runs when the labels have all chunks that the log has, and after an activation */
     public DeltaFollower(
             ServerContext context,
+            LabelResources resources,
             int shardId,
             Supplier<Directory> directory,
             Executor worker,
@@ -92,18 +94,25 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
             Runnable onStageProgress) {
         this.onStageProgress = onStageProgress;
         this.context = context;
+        this.resources = resources;
         fetchNanos = context.getNanoTime();
         watchdog = new CoalescingTask(context, this::checkProgress);
         copyTask = new CoalescingTask(context, this::applyCopyStep);
         fetchTask = new CoalescingTask(context, this::resumeFetch);
-        permit = context.deltaBudget().getFetchLimiter().createPermit(fetchTask::runSoon);
-        labels = new LabelStore(context, shardId, directory, worker, scrubber, this);
+        permit = resources.deltaBudget().getFetchLimiter().createPermit(fetchTask::runSoon);
+        labels = new LabelStore(context, resources, shardId, directory, worker, scrubber, this);
         guard = new HistoryGuard(context.view(), shardId, labels);
         comparison = new HistoryComparison(context, shardId, labels, this::resumeStream);
-        sources = new DeltaSources(context, shardId, labels);
-        repair = new HistoryRepair(context, labels, sources);
+        sources = new DeltaSources(context, resources, shardId, labels);
+        repair = new HistoryRepair(context, resources, labels, sources);
         stageLoader = new StageLoader(
-                context, shardId, labels, chunks, task -> worker.execute(() -> task.accept(directory.get())), this);
+                context,
+                resources,
+                shardId,
+                labels,
+                chunks,
+                task -> worker.execute(() -> task.accept(directory.get())),
+                this);
     }
 
     @Override
@@ -249,7 +258,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
             unansweredFetches.remove(senderId);
         }
         if (fetch != null && update != null && isFetching && update.isLarge()) {
-            context.deltaBudget().recordLargeResponse(fetch.sentNanos(), context.getNanoTime());
+            resources.deltaBudget().recordLargeResponse(fetch.sentNanos(), context.getNanoTime());
         }
     }
 
@@ -302,7 +311,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
             cutIndex = Math.max(cutIndex, update.cutIndex());
             cutVersion = Math.max(cutVersion, update.version());
         }
-        return context.deltaBudget().hasCapacity(labels.getUnsyncedBytes())
+        return resources.deltaBudget().hasCapacity(labels.getUnsyncedBytes())
                 && !comparison.isUnconfirmed()
                 && guard.admitUpdate(update)
                 && prepareStages(update)
@@ -368,11 +377,12 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     private void checkProgress() {
         long nowNanos = context.getNanoTime();
         waiters.removeIf(waiter -> nowNanos - waiter.startNanos() > WAITER_TIMEOUT_NANOS);
-        long timeoutNanos = context.deltaBudget()
+        long timeoutNanos = resources
+                .deltaBudget()
                 .updateFetchTimeout(context.getTimeouts().extendTimeout(FETCH_TIMEOUT_NANOS), nowNanos);
         if (isFetching && copiedUpdate == null && nowNanos - fetchNanos > timeoutNanos) {
             if (currentFetch != null) {
-                context.fetchLimiter().blockSource(currentFetch.sourceId());
+                resources.fetchLimiter().blockSource(currentFetch.sourceId());
             }
             endFetch();
             sourceIndex++;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The replicas from which a shard's deltas can be fetched: the root's leader, the shard's other replicas and then all
  * root replicas. This replica counts too while its own history has blocks beyond a gap.
  */
-record DeltaSources(ServerContext context, int shardId, LabelStore labels) {
+record DeltaSources(ServerContext context, LabelResources resources, int shardId, LabelStore labels) {
     record Fetch(int sourceId, long afterVersion, long sentNanos) {
         boolean isAnsweredBy(@Nullable ShardUpdate update) {
             return update == null || update.baseVersion() == afterVersion;
@@ -42,7 +42,7 @@ record DeltaSources(ServerContext context, int shardId, LabelStore labels) {
         int sourceId = index == 0
                 ? view.getLeader(Placement.ROOT)
                 : isForRoot ? view.getHosts(Placement.ROOT).get(index - 1 - peerIds.size()) : peerIds.get(index - 1);
-        if (!context.fetchLimiter().admitFetch(sourceId)) {
+        if (!resources.fetchLimiter().admitFetch(sourceId)) {
             return null;
         }
         context.send(sourceId, new ReplicaMessage.FetchDeltas(shardId, isForRoot, afterVersion));

@@ -18,6 +18,7 @@ final class HistoryRepair {
     private static final long RETRY_NANOS = 250 * MILLISECOND;
 
     private final ServerContext context;
+    private final LabelResources resources;
     private final LabelStore labels;
     private final DeltaSources sources;
     private final CoalescingTask task;
@@ -27,11 +28,12 @@ final class HistoryRepair {
     private long fetchNanos;
     private DeltaSources.@Nullable Fetch unansweredFetch;
 
-    HistoryRepair(ServerContext context, LabelStore labels, DeltaSources sources) {
+    HistoryRepair(ServerContext context, LabelResources resources, LabelStore labels, DeltaSources sources) {
         this.context = context;
+        this.resources = resources;
         this.labels = labels;
         this.sources = sources;
-        limiter = context.deltaBudget().getFetchLimiter();
+        limiter = resources.deltaBudget().getFetchLimiter();
         task = new CoalescingTask(context, this::retryFetch);
         fetchNanos = context.getNanoTime();
     }
@@ -55,7 +57,7 @@ final class HistoryRepair {
         if (fillsGap && !isStoring && permit.tryAcquire()) {
             isStoring = true;
             if (update.isLarge()) {
-                context.deltaBudget().recordLargeResponse(fetchNanos, context.getNanoTime());
+                resources.deltaBudget().recordLargeResponse(fetchNanos, context.getNanoTime());
             }
             labels.storeMissingBlocks(update, () -> {
                 isStoring = false;
@@ -75,11 +77,11 @@ final class HistoryRepair {
 
     private void retryFetch() {
         long nowNanos = context.getNanoTime();
-        if (nowNanos - fetchNanos < context.deltaBudget().updateFetchTimeout(0, nowNanos)) {
+        if (nowNanos - fetchNanos < resources.deltaBudget().updateFetchTimeout(0, nowNanos)) {
             scheduleRepair();
         } else {
             if (unansweredFetch != null) {
-                context.fetchLimiter().blockSource(unansweredFetch.sourceId());
+                resources.fetchLimiter().blockSource(unansweredFetch.sourceId());
                 unansweredFetch = null;
             }
             attemptIndex++;

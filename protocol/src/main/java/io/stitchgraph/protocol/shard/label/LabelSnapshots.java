@@ -36,6 +36,7 @@ final class LabelSnapshots implements Scrubber.Target {
     private static final long RETRY_NANOS = 5000 * MILLISECOND;
 
     private final ServerContext context;
+    private final LabelResources resources;
     private final LabelStore labels;
     private final Directory directory;
     private final long binding;
@@ -59,8 +60,14 @@ final class LabelSnapshots implements Scrubber.Target {
     /** Changes whenever the file may have been replaced, which ends a verification. */
     private int fileGeneration;
 
-    LabelSnapshots(ServerContext context, LabelStore labels, LabelLoader.Result loaded, Scrubber scrubber) {
+    LabelSnapshots(
+            ServerContext context,
+            LabelResources resources,
+            LabelStore labels,
+            LabelLoader.Result loaded,
+            Scrubber scrubber) {
         this.context = context;
+        this.resources = resources;
         this.labels = labels;
         this.scrubber = scrubber;
         directory = loaded.directory();
@@ -93,7 +100,7 @@ final class LabelSnapshots implements Scrubber.Target {
     void submitIfDue() {
         if (!isSubmitted && isDue()) {
             isSubmitted = true;
-            context.snapshotLimiter().submitJob(this::takeSnapshot);
+            resources.snapshotLimiter().submitJob(this::takeSnapshot);
         }
     }
 

@@ -78,6 +78,7 @@ public final class LabelStore implements Scrubber.Target {
     }
 
     private final ServerContext context;
+    private final LabelResources resources;
     private final int shardId;
     private final Supplier<Directory> directory;
     private final Executor worker;
@@ -103,12 +104,14 @@ public final class LabelStore implements Scrubber.Target {
     /** directory is called on worker. */
     LabelStore(
             ServerContext context,
+            LabelResources resources,
             int shardId,
             Supplier<Directory> directory,
             Executor worker,
             Scrubber scrubber,
             Listener listener) {
         this.context = context;
+        this.resources = resources;
         this.shardId = shardId;
         this.directory = directory;
         this.worker = worker;
@@ -358,7 +361,7 @@ public final class LabelStore implements Scrubber.Target {
             loaded = new Loaded(
                     new DeltaQueue(result.index()),
                     result.history(),
-                    new LabelSnapshots(context, this, result, scrubber));
+                    new LabelSnapshots(context, resources, this, result, scrubber));
             lastBlock = result.lastBlock();
             durableVersion = lastBlock.version();
             version = durableVersion;
@@ -447,7 +450,7 @@ public final class LabelStore implements Scrubber.Target {
     private void addUnsyncedBytes(long byteCount) {
         if (!isClosed) {
             unsyncedBytes += byteCount;
-            context.deltaBudget().addUnsyncedBytes(byteCount);
+            resources.deltaBudget().addUnsyncedBytes(byteCount);
         }
     }
 

@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.shard.label;
 import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.Directory;
-import io.stitchgraph.protocol.cluster.ActivationLimiter;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.shard.stage.ChunkStore;
@@ -31,7 +30,7 @@ final class StageLoader {
     private final Consumer<Consumer<Directory>> historyWriter;
     private final Listener listener;
     private final CoalescingTask task;
-    private final ActivationLimiter gate;
+    private final ActivationLimiter limiter;
     private final BooleanSupplier isLeader;
     private StageDelta.@Nullable Activate activate;
     private long activationVersion;
@@ -41,12 +40,13 @@ final class StageLoader {
     /** @param historyWriter runs a task on the history's directory, before it stores any later block */
     StageLoader(
             ServerContext context,
+            LabelResources resources,
             int shardId,
             LabelStore labels,
             ChunkStore chunks,
             Consumer<Consumer<Directory>> historyWriter,
             Listener listener) {
-        gate = context.activationLimiter();
+        limiter = resources.activationLimiter();
         isLeader = () -> context.view().getLeader(shardId) == context.serverId();
         this.labels = labels;
         this.chunks = chunks;
@@ -57,7 +57,7 @@ final class StageLoader {
 
     void close() {
         task.close();
-        gate.removeTask(task);
+        limiter.removeTask(task);
     }
 
     /** Called when the log may have new chunks, or the deltas a new stage. A timer lets the loop read the network first. */
@@ -102,7 +102,7 @@ final class StageLoader {
 
     private void endActivationSteps() {
         isApplyingActivation = false;
-        gate.removeTask(task);
+        limiter.removeTask(task);
     }
 
     private void advanceStage() {
@@ -111,7 +111,7 @@ final class StageLoader {
             stage.runCleanupStep();
         } else if (activate != null && stage.getChunkCount() >= activate.chunkCount()) {
             // Most activations need only one step, which does not wait.
-            if (isApplyingActivation && !gate.requestStep(task, isLeader)) {
+            if (isApplyingActivation && !limiter.requestStep(task, isLeader)) {
                 return;
             }
             isApplyingActivation = true;

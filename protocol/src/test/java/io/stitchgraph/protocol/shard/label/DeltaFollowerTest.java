@@ -28,6 +28,7 @@ public class DeltaFollowerTest {
         Platform platform = server.context.platform();
         var follower = new DeltaFollower(
                 server.context,
+                server.labelResources,
                 0,
                 () -> platform.dataDirectory().openDirectory("history"),
                 platform.loop().createWorker(EventLoop.WorkerKind.BACKGROUND),
@@ -87,7 +88,7 @@ public class DeltaFollowerTest {
     void extendsFetchTimeoutOnlyWhileLargeResponsesAreSlow() {
         long requestNanos = server.context.getNanoTime();
         server.runForMillis(400);
-        server.context.deltaBudget().recordLargeResponse(requestNanos, server.context.getNanoTime());
+        server.labelResources.deltaBudget().recordLargeResponse(requestNanos, server.context.getNanoTime());
         pushUpdate(4, 6);
         assertThat(countFetchesWhileAnsweringProbes(1000)).isOne();
         countFetchesWhileAnsweringProbes(2100);
@@ -103,7 +104,7 @@ public class DeltaFollowerTest {
                 .contains(rootLeaderId)
                 .doesNotHaveDuplicates();
 
-        server.context.fetchLimiter().handleProbe(rootLeaderId, earlierReply);
+        server.labelResources.fetchLimiter().handleProbe(rootLeaderId, earlierReply);
         server.runForMillis(1000);
         assertThat(server.takeMessages(FetchDeltas.class)).isEmpty();
 
@@ -182,7 +183,9 @@ public class DeltaFollowerTest {
             server.runForMillis(1);
             for (Sent<Message> sent : server.takeMessages(Message.class)) {
                 if (sent.message() instanceof Probe probe) {
-                    server.context.fetchLimiter().handleProbe(sent.receiverId(), new Probe(true, probe.sentNanos()));
+                    server.labelResources
+                            .fetchLimiter()
+                            .handleProbe(sent.receiverId(), new Probe(true, probe.sentNanos()));
                 } else if (sent.message() instanceof FetchDeltas) {
                     fetchCount++;
                 }

@@ -1,7 +1,9 @@
-package io.stitchgraph.protocol.cluster;
+package io.stitchgraph.protocol.shard.label;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.RecordingServer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

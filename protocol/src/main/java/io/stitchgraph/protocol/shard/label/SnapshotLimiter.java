@@ -1,4 +1,4 @@
-package io.stitchgraph.protocol.cluster;
+package io.stitchgraph.protocol.shard.label;
 
 import io.stitchgraph.platform.EventLoop;
 import java.util.ArrayDeque;

@@ -1,6 +1,8 @@
-package io.stitchgraph.protocol.cluster;
+package io.stitchgraph.protocol.shard.label;
 
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.MonitorMessage.Probe;
 import java.util.HashMap;

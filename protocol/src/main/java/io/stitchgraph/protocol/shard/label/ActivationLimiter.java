@@ -1,5 +1,6 @@
-package io.stitchgraph.protocol.cluster;
+package io.stitchgraph.protocol.shard.label;
 
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;

@@ -1,7 +1,8 @@
-package io.stitchgraph.protocol.cluster;
+package io.stitchgraph.protocol.shard.label;
 
 import io.stitchgraph.platform.Memory;
 import io.stitchgraph.platform.TransferLimiter;
+import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.ShardUpdate;
 
 /**

@@ -1,0 +1,18 @@
+package io.stitchgraph.protocol.shard.label;
+
+import io.stitchgraph.protocol.cluster.ServerContext;
+
+/** The limits that the label stores of one server share. Owned by the event loop. */
+public record LabelResources(
+        SnapshotLimiter snapshotLimiter,
+        ActivationLimiter activationLimiter,
+        DeltaBudget deltaBudget,
+        FetchLimiter fetchLimiter) {
+    public LabelResources(ServerContext context) {
+        this(
+                new SnapshotLimiter(context.platform().loop()),
+                new ActivationLimiter(),
+                new DeltaBudget(context.platform().memory()),
+                new FetchLimiter(context.platform().loop(), context.messenger(), context.view()));
+    }
+}
