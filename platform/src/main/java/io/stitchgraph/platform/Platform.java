@@ -20,6 +20,7 @@ public record Platform(
         LongSupplier epochMillis,
         String clusterId,
         DiskBudget diskBudget,
+        CacheBudget cacheBudget,
         StepDurations stepDurations) {
     public Platform(
             EventLoop loop,
@@ -40,6 +41,7 @@ public record Platform(
                 epochMillis,
                 clusterId,
                 new DiskBudget(dataDirectory),
+                new CacheBudget(),
                 new StepDurations());
     }
 
@@ -54,6 +56,7 @@ public record Platform(
                 epochMillis,
                 clusterId,
                 diskBudget,
+                cacheBudget,
                 stepDurations);
     }
 }

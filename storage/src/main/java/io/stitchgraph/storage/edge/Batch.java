@@ -2,7 +2,7 @@ package io.stitchgraph.storage.edge;
 
 import org.jspecify.annotations.Nullable;
 
-/** The arguments of one {@link EdgeStore#addEdges} call, as the head of an immutable list of such calls. */
+/** Records with one version, as the head of an immutable list of such groups. */
 final class Batch {
     final long version;
     final byte[] array;

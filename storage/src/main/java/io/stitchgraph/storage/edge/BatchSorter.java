@@ -2,6 +2,8 @@ package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
@@ -10,7 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Consumer;
 
 /** Turns a list of batches into a {@link MemoryRun}. The parallel lists are indexed by an edge's input ordinal. */
 final class BatchSorter {
@@ -25,37 +27,39 @@ final class BatchSorter {
     private final EdgeView left = new EdgeView();
     private final EdgeView right = new EdgeView();
 
-    private BatchSorter(int capacity) {
+    private final Consumer<EdgeView> compactVersions;
+    /** For each ordinal that stands for several versions, the encoding of the later ones. */
+    private final Int2ObjectOpenHashMap<byte[]> laterVersionsByOrdinal = new Int2ObjectOpenHashMap<>(0);
+
+    private BatchSorter(int capacity, Consumer<EdgeView> compactVersions) {
+        this.compactVersions = compactVersions;
         sortKeys = new LongArrayList(capacity);
         owners = new ArrayList<>(capacity);
         offsets = new IntArrayList(capacity);
         lengths = new IntArrayList(capacity);
     }
 
-    /** Returns the distinct edges whose source hash passes isSelected, each with its lowest version. */
-    static MemoryRun sortBatches(Batch batches, Partitioner partitioner, IntPredicate isSelected) {
-        var sorter = new BatchSorter(batches.totalBytes / TYPICAL_EDGE_BYTES);
-        for (Batch batch = batches; batch != null; batch = batch.previous) {
-            sorter.addBatch(batch, partitioner, isSelected);
+    /** Returns the distinct entries of the newest of batches, which have byteCount bytes. */
+    static MemoryRun sortBatches(
+            Batch batches, int byteCount, Partitioner partitioner, Consumer<EdgeView> compactVersions) {
+        var sorter = new BatchSorter(byteCount / TYPICAL_EDGE_BYTES, compactVersions);
+        int olderBytes = batches.totalBytes - byteCount;
+        for (Batch batch = batches; batch != null && batch.totalBytes > olderBytes; batch = batch.previous) {
+            sorter.addBatch(batch, partitioner);
         }
         return sorter.createRun(sorter.sortOrdinals());
     }
 
-    private void addBatch(Batch batch, Partitioner partitioner, IntPredicate isSelected) {
+    private void addBatch(Batch batch, Partitioner partitioner) {
         var reader = new ByteReader(batch.array, batch.offset, batch.length);
-        EdgeView edge = input;
         while (reader.hasRemaining()) {
             int offset = reader.getPosition();
-            edge.parseRecord(reader);
-            int sourceHash =
-                    EdgeView.getSourceHash(partitioner.hashKey(edge.array, edge.sourceOffset, edge.sourceLength));
-            if (isSelected.test(sourceHash)) {
-                edge.updateSortKey(sourceHash, partitioner);
-                sortKeys.add(edge.sortKey);
-                owners.add(batch);
-                offsets.add(offset);
-                lengths.add(reader.getPosition() - offset);
-            }
+            input.parseRecord(reader);
+            input.updateSortKey(partitioner);
+            sortKeys.add(input.sortKey);
+            owners.add(batch);
+            offsets.add(offset);
+            lengths.add(reader.getPosition() - offset);
         }
     }
 
@@ -89,12 +93,17 @@ final class BatchSorter {
         var filter = new SourceFilter(ordinals.length);
         int count = 0;
         for (int index = 0; index < ordinals.length; count++) {
-            int ordinal = ordinals[index++];
-            while (index < ordinals.length && compareEdges(ordinal, ordinals[index]) == 0) {
-                int other = ordinals[index++];
-                boolean isOtherOlder = owners.get(other).version < owners.get(ordinal).version;
-                offsetsByOrdinal[isOtherOlder ? ordinal : other] = DUPLICATE;
-                ordinal = isOtherOlder ? other : ordinal;
+            int start = index++;
+            while (index < ordinals.length && compareEdges(ordinals[start], ordinals[index]) == 0) {
+                offsetsByOrdinal[ordinals[index++]] = DUPLICATE;
+            }
+            int ordinal = ordinals[start];
+            int laterBytes = 1;
+            if (index - start > 1) {
+                offsetsByOrdinal[ordinal] = DUPLICATE;
+                IntArrays.quickSort(ordinals, start, index, this::compareVersions);
+                ordinal = ordinals[start];
+                laterBytes = encodeLaterVersions(ordinals, start, index);
             }
             distinctKeys[count] = sortKeys.getLong(ordinal);
             int sourceHash = EdgeView.getSourceHash(distinctKeys[count]);
@@ -102,10 +111,34 @@ final class BatchSorter {
                 filter.addSource(sourceHash);
             }
             offsetsByOrdinal[ordinal] = entryOffsets[count];
-            entryOffsets[count + 1] = entryOffsets[count] + MemoryRun.ENTRY_HEADER_BYTES + lengths.getInt(ordinal);
+            entryOffsets[count + 1] =
+                    entryOffsets[count] + MemoryRun.ENTRY_HEADER_BYTES + lengths.getInt(ordinal) + laterBytes;
         }
         byte[] entries = copyEntries(offsetsByOrdinal, entryOffsets[count]);
         return new MemoryRun(count, 0, filter, distinctKeys, entryOffsets, entries);
+    }
+
+    /** Takes a range of ordinals of one entry in version order, and returns the size of its later versions. */
+    private int encodeLaterVersions(int[] ordinals, int start, int end) {
+        EdgeView entry = viewEdge(input, ordinals[start]);
+        entry.sortKey = sortKeys.getLong(ordinals[start]);
+        entry.version = owners.get(ordinals[start]).version;
+        entry.laterCount = 0;
+        for (int index = start + 1; index < end; index++) {
+            entry.addVersion(owners.get(ordinals[index]).version);
+        }
+        compactVersions.accept(entry);
+        if (entry.laterCount == 0) {
+            return 1;
+        }
+        var writer = new ByteWriter();
+        entry.writeLaterVersions(writer);
+        laterVersionsByOrdinal.put(ordinals[start], writer.toByteArray());
+        return writer.getLength();
+    }
+
+    private int compareVersions(int leftOrdinal, int rightOrdinal) {
+        return Long.compare(owners.get(leftOrdinal).version, owners.get(rightOrdinal).version);
     }
 
     /** Copies in input order, because a cache miss stalls a load for longer than a store. */
@@ -124,6 +157,9 @@ final class BatchSorter {
                                 lengths.getInt(ordinal));
             }
         }
+        // The zero after each other record is its number of later versions.
+        laterVersionsByOrdinal.forEach((ordinal, versions) -> entries.put(
+                offsetsByOrdinal[ordinal] + MemoryRun.ENTRY_HEADER_BYTES + lengths.getInt(ordinal), versions));
         return entries.array();
     }
 

@@ -13,10 +13,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
  *         sources:KeyColumn edgeCounts:IntColumn                          one row for each change of the source
  *         targets:KeyColumn types:KeyColumn
  *         versionPageIndexes:IntColumn versionOffsets:IntColumn           one row for each edge
+ *         [laterVersions:LaterVersionColumn]                              if optionalColumns is 1
  * </pre>
- *
- * optionalColumns is 0. Each of its bits is reserved for a further column at the end, such as a flag for removals, so
- * that adding one leaves the stored blocks valid. Nothing in a block or an index requires its edges to be distinct.
  */
 final class BlockWriter {
     private final KeyColumnWriter sources = new KeyColumnWriter(/* hasFewValues= */ false);
@@ -26,6 +24,7 @@ final class BlockWriter {
     private final IntColumn.Writer versionPageIndexes = new IntColumn.Writer();
     private final IntColumn.Writer versionOffsets = new IntColumn.Writer();
     private final Long2IntLinkedOpenHashMap indexesByVersionPage = new Long2IntLinkedOpenHashMap();
+    private final LaterVersionColumn.Writer laterVersions = new LaterVersionColumn.Writer();
     private final ByteWriter lastSource = new ByteWriter();
     private int edgeCount;
     private int sourceCount;
@@ -56,20 +55,22 @@ final class BlockWriter {
         int pageIndex = indexesByVersionPage.putIfAbsent(edge.version >>> VERSION_PAGE_BITS, newIndex);
         versionPageIndexes.addValue(pageIndex < 0 ? newIndex : pageIndex);
         versionOffsets.addValue((int) edge.version & ((1 << VERSION_PAGE_BITS) - 1));
-        keyBytes += edge.targetLength;
+        laterVersions.addEntry(edge);
+        keyBytes += edge.targetLength + edge.laterCount;
         edgeCount++;
     }
 
     /** Appends the block, which must have an edge, to output and starts an empty one. */
     void finishBlock(ByteWriter output) {
         finishSource();
-        output.writeVarint(0).writeVarint(edgeCount).writeVarint(sourceCount);
+        output.writeBoolean(laterVersions.hasVersions()).writeVarint(edgeCount).writeVarint(sourceCount);
         sources.finishColumn(output);
         edgeCounts.finishColumn(output);
         targets.finishColumn(output);
         types.finishColumn(output);
         versionPageIndexes.finishColumn(output);
         versionOffsets.finishColumn(output);
+        laterVersions.finishColumn(output);
         edgeCount = 0;
         sourceCount = 0;
         sourceStartIndex = 0;

@@ -1,5 +1,6 @@
 package io.stitchgraph.storage.edge;
 
+import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.storage.edge.RunManifest.RunEntry;
@@ -16,9 +17,10 @@ final class Checkpoints {
     /** That of a shard's edges. Stores that share a checkpoint directory differ in this name. */
     static final String MANIFEST_NAME = "edges";
 
-    record Content(List<FileRun> runs, SortedMap<Long, List<FileRun>> runsByStageId) {
-        static Content createEmpty() {
-            return new Content(List.of(), new TreeMap<>());
+    record Content(List<FileRun> runs, SortedMap<Long, List<FileRun>> runsByStageId, EdgeHistory history) {
+        static Content createEmpty(Partitioner partitioner) {
+            return new Content(
+                    List.of(), new TreeMap<>(), new EdgeHistory(VersionMarks.EMPTY, new RemovalIndex(partitioner)));
         }
 
         List<RunFile> listFiles() {
@@ -45,7 +47,14 @@ final class Checkpoints {
                 content.listFiles().stream().map(file -> file.descriptor.name()).toList(), checkpoint);
         SortedMap<Long, List<RunEntry>> stages = new TreeMap<>();
         content.runsByStageId().forEach((stageId, runs) -> stages.put(stageId, describeRuns(runs)));
-        new RunManifest(describeRuns(content.runs()), stages, false).writeFile(checkpoint, context.manifestName);
+        EdgeHistory history = content.history();
+        new RunManifest(
+                        describeRuns(content.runs()),
+                        stages,
+                        history.marks(),
+                        history.removals().listRemovals(),
+                        false)
+                .writeFile(checkpoint, context.manifestName);
     }
 
     /**
@@ -81,7 +90,9 @@ final class Checkpoints {
 
     private Content openManifest() {
         RunManifest manifest = RunManifest.readFile(checkpoint, context.manifestName);
-        var content = new Content(openRuns(manifest.runs()), new TreeMap<>());
+        var history = new EdgeHistory(
+                manifest.marks(), new RemovalIndex(context.partitioner).withRemovals(manifest.removals()));
+        var content = new Content(openRuns(manifest.runs()), new TreeMap<>(), history);
         manifest.runsByStageId()
                 .forEach((stageId, runs) -> content.runsByStageId().put(stageId, openRuns(runs)));
         return content;
@@ -100,7 +111,7 @@ final class Checkpoints {
             throw new CorruptDataException("file " + name + " is missing");
         }
         checkpoint.linkFile(name, context.workDirectory);
-        openFiles.add(RunFile.openFile(descriptor, context.workDirectory.openFile(name)));
+        openFiles.add(RunFile.openFile(descriptor, context.workDirectory.openFile(name), context.memory));
         return openFiles.getLast();
     }
 }

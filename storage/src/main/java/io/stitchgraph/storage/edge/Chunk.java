@@ -2,18 +2,19 @@ package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.core.Partitioner;
 import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A list of batches that is replaced by its sorted run on first use. Thread-safe without waiting: workers that race
- * each sort the batches, with equal results.
+ * A part of a list of batches that is replaced by its sorted run on first use. Thread-safe without waiting: workers that
+ * race each sort the batches, with equivalent results.
  */
 final class Chunk {
     /** An edge's record has three lengths and three keys that are not empty. */
     private static final int MIN_RECORD_BYTES = 6;
 
     private final int inputBytes;
+    private final Consumer<EdgeView> compactVersions;
     /** Becomes null only after run is set. */
     private volatile @Nullable Batch batches;
 
@@ -24,15 +25,13 @@ final class Chunk {
         Run sortEdges(Partitioner partitioner) {
             return chunk.sortEdges(partitioner).shiftVersions(versionOffset);
         }
-
-        Run selectEdges(Partitioner partitioner, IntPredicate isSelected) {
-            return chunk.selectEdges(partitioner, isSelected).shiftVersions(versionOffset);
-        }
     }
 
-    Chunk(Batch batches) {
+    /** @param inputBytes the size of the newest of batches, which form the chunk */
+    Chunk(Batch batches, int inputBytes, Consumer<EdgeView> compactVersions) {
         this.batches = batches;
-        this.inputBytes = batches.totalBytes;
+        this.inputBytes = inputBytes;
+        this.compactVersions = compactVersions;
     }
 
     int getInputBytes() {
@@ -47,17 +46,9 @@ final class Chunk {
     Run sortEdges(Partitioner partitioner) {
         Batch unsorted = batches;
         if (unsorted != null) {
-            run = BatchSorter.sortBatches(unsorted, partitioner, _ -> true);
+            run = BatchSorter.sortBatches(unsorted, inputBytes, partitioner, compactVersions);
             batches = null;
         }
         return Objects.requireNonNull(run);
-    }
-
-    /** Returns a run with at least the edges whose source hash passes isSelected, without sorting the others. */
-    Run selectEdges(Partitioner partitioner, IntPredicate isSelected) {
-        Batch unsorted = batches;
-        return unsorted == null
-                ? Objects.requireNonNull(run)
-                : BatchSorter.sortBatches(unsorted, partitioner, isSelected);
     }
 }

@@ -34,6 +34,6 @@ public interface EdgeCursor {
 
     int getTypeLength();
 
-    /** Returns the first version that contains the edge, or 0 in a stage. */
+    /** Returns the edge's first version since it was last absent, or 0 in a stage. */
     long getVersion();
 }

@@ -29,7 +29,7 @@ public final class EdgeProbe {
                 EdgeView.getSourceHash(sourceHash), targetHash, partitioner.hashKey(edge.type()));
         List<FileRun> candidates = null;
         for (int index = 0; index < runs.size(); index++) {
-            if (runs.get(index).mayContainEdge(sortKey)) {
+            if (runs.get(index).mayContainEdge(sortKey, /* unfilteredResult= */ false)) {
                 candidates = candidates == null ? new ArrayList<>(2) : candidates;
                 candidates.add(runs.get(index));
             }

@@ -1,6 +1,5 @@
 package io.stitchgraph.storage.edge;
 
-import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import java.util.ArrayList;
@@ -11,71 +10,47 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One read of a fixed set of chunks and run files. It runs once, on a worker. */
+/** One slice of a listing. It runs once, on a worker. */
 final class EdgeQuery {
     private static final int SCAN_BUFFER_BYTES = 16 << 10;
 
-    private final Partitioner partitioner;
-    private final List<Chunk.View> chunks;
-    private final List<Run> runs;
-    private final long version;
+    private final EdgeSource source;
     private final EdgeView start;
     private final int limit;
     private final List<VersionedEdge> edges = new ArrayList<>();
     private int remainingCost;
 
-    EdgeQuery(
-            StoreContext context,
-            List<Chunk.View> chunks,
-            List<FileRun> files,
-            long version,
-            EdgeView start,
-            int limit) {
-        this.partitioner = context.partitioner;
-        this.chunks = chunks;
-        this.runs = new ArrayList<>(files);
-        this.version = version;
+    /** @param maxCost the number of entries that the query may examine */
+    EdgeQuery(EdgeSource source, EdgeView start, int limit, int maxCost) {
+        this.source = source;
         this.start = start;
         this.limit = limit;
-        this.remainingCost = context.limits.maxReadCost();
+        remainingCost = maxCost;
     }
 
     Slice<VersionedEdge> scanEdges() {
-        chunks.forEach(chunk -> runs.add(chunk.sortEdges(partitioner)));
-        MergeIterator iterator = MergeIterator.openRuns(runs, start, version, SCAN_BUFFER_BYTES);
-        return new Slice<>(edges, collectEdges(iterator, Integer.MAX_VALUE, _ -> true));
+        MergeIterator iterator = MergeIterator.openRuns(source.listRuns(), start, source.version(), SCAN_BUFFER_BYTES);
+        return new Slice<>(edges, collectEdges(iterator, Integer.MAX_VALUE, entry -> !entry.isReverse()));
     }
 
-    Slice<VersionedEdge> readEdges(List<byte[]> sources) {
-        NavigableMap<Integer, List<byte[]>> sourcesByHash = new TreeMap<>();
-        // Oversized, because each false positive costs the sorting of an edge.
-        var selection = new SourceFilter(4L * sources.size());
-        int startHash = EdgeView.getSourceHash(start.sortKey);
-        for (byte[] source : sources) {
-            int sourceHash = EdgeView.getSourceHash(partitioner.hashKey(source, 0, source.length));
-            if (sourceHash >= startHash) {
-                sourcesByHash
-                        .computeIfAbsent(sourceHash, _ -> new ArrayList<>(1))
-                        .add(source);
-                selection.addSource(sourceHash);
-            }
+    /** Lists the edges that start at one of keys, and if includesIncoming also those that end there. */
+    Slice<VersionedEdge> readEdges(List<byte[]> keys, boolean includesIncoming) {
+        NavigableMap<Integer, List<byte[]>> keysByHash = new TreeMap<>();
+        for (byte[] key : keys) {
+            keysByHash
+                    .computeIfAbsent(EdgeView.getSourceHash(source.partitioner().hashKey(key)), _ -> new ArrayList<>(1))
+                    .add(key);
         }
-        chunks.forEach(chunk -> runs.add(chunk.selectEdges(partitioner, selection::mayContainSource)));
-        RunCursor[] cursors =
-                runs.stream().map(run -> run.openCursor(0, version)).toArray(RunCursor[]::new);
-        List<RunCursor> matches = new ArrayList<>();
-        for (Map.Entry<Integer, List<byte[]>> entry : sourcesByHash.entrySet()) {
-            int sourceHash = entry.getKey();
+        int startHash = EdgeView.getSourceHash(start.sortKey);
+        var seeker = new SourceSeeker(source);
+        for (Map.Entry<Integer, List<byte[]>> group :
+                keysByHash.tailMap(startHash).entrySet()) {
+            int sourceHash = group.getKey();
             EdgeView bound = sourceHash == startHash ? start : EdgeView.createLowerBound(sourceHash);
-            matches.clear();
-            for (int index = 0; index < cursors.length; index++) {
-                if (runs.get(index).mayContainSource(sourceHash)
-                        && cursors[index].seekEdge(bound, EdgeView.getMaxSortKey(sourceHash))) {
-                    matches.add(cursors[index]);
-                }
-            }
-            byte[] nextPosition =
-                    collectEdges(new MergeIterator(matches), sourceHash, edge -> hasAnySource(edge, entry.getValue()));
+            byte[] nextPosition = collectEdges(
+                    seeker.openEntries(bound, group.getValue()),
+                    sourceHash,
+                    entry -> (includesIncoming || !entry.isReverse()) && hasAnySource(entry, group.getValue()));
             if (nextPosition != null) {
                 return new Slice<>(edges, nextPosition);
             }
@@ -85,23 +60,23 @@ final class EdgeQuery {
 
     /** Collects edges up to maxSourceHash. Returns the next position if the slice ends before that, and else null. */
     private byte @Nullable [] collectEdges(MergeIterator iterator, int maxSourceHash, Predicate<EdgeView> isSelected) {
-        for (EdgeView edge = iterator.readNextEdge();
-                edge != null && EdgeView.getSourceHash(edge.sortKey) <= maxSourceHash;
-                edge = iterator.readNextEdge()) {
-            boolean isMatch = edge.version <= version && isSelected.test(edge);
-            if (remainingCost-- == 0 || (isMatch && edges.size() == limit)) {
-                return Positions.encodePosition(edge);
+        for (EdgeView entry = iterator.readNextEdge();
+                entry != null && EdgeView.getSourceHash(entry.sortKey) <= maxSourceHash;
+                entry = iterator.readNextEdge()) {
+            long firstVersion = isSelected.test(entry) ? source.findFirstVersion(entry) : EdgeHistory.ABSENT;
+            if (remainingCost-- == 0 || (firstVersion != EdgeHistory.ABSENT && edges.size() == limit)) {
+                return Positions.encodePosition(entry);
             }
-            if (isMatch) {
-                edges.add(edge.copyEdge());
+            if (firstVersion != EdgeHistory.ABSENT) {
+                edges.add(new VersionedEdge(entry.copyEdge(), firstVersion));
             }
         }
         return null;
     }
 
-    private static boolean hasAnySource(EdgeView edge, List<byte[]> sources) {
-        for (byte[] source : sources) {
-            if (edge.hasSource(source, 0, source.length)) {
+    private static boolean hasAnySource(EdgeView entry, List<byte[]> keys) {
+        for (byte[] key : keys) {
+            if (entry.hasSource(key, 0, key.length)) {
                 return true;
             }
         }

@@ -1,8 +1,6 @@
 package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.platform.CorruptDataException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
@@ -16,26 +14,16 @@ public final class EdgeSnapshot implements AutoCloseable {
     private final StoreContext context;
     private final TaskScope scope;
     private final StoreContent content;
-    private final List<Chunk.View> chunks;
-    private final List<FileRun> runs;
+    private final EdgeSource source;
     private final Set<RunFile> files;
-    private final long version;
     private volatile boolean isClosed;
 
-    EdgeSnapshot(
-            StoreContext context,
-            TaskScope scope,
-            StoreContent content,
-            List<Chunk.View> chunks,
-            List<FileRun> runs,
-            long version) {
+    EdgeSnapshot(StoreContext context, TaskScope scope, StoreContent content, EdgeSource source) {
         this.context = context;
         this.scope = scope;
         this.content = content;
-        this.chunks = chunks;
-        this.runs = runs;
-        this.version = version;
-        files = Set.copyOf(FileRun.listFiles(runs));
+        this.source = source;
+        files = Set.copyOf(FileRun.listFiles(source.files()));
     }
 
     /** Returns an upper bound of the number of edges. */
@@ -43,7 +31,7 @@ public final class EdgeSnapshot implements AutoCloseable {
         return files.stream()
                         .mapToLong(file -> file.index.summary().edgeCount())
                         .sum()
-                + chunks.stream()
+                + source.chunks().stream()
                         .mapToLong(view -> view.chunk().getMaxEdgeCount())
                         .sum();
     }
@@ -55,11 +43,12 @@ public final class EdgeSnapshot implements AutoCloseable {
 
     /** The cursor's read-ahead takes at most maxBufferBytes for all runs together, besides one block of each. */
     public EdgeCursor openCursor(int partIndex, int partCount, int maxBufferBytes) {
-        int readAheadBytes = Math.min(BUFFER_BYTES, maxBufferBytes / Math.max(1, runs.size()));
+        int readAheadBytes = Math.min(
+                BUFFER_BYTES, maxBufferBytes / Math.max(1, source.files().size()));
         Objects.checkIndex(partIndex, partCount);
         int maxSourceHash = (int) (computeMinSourceHash(partIndex + 1, partCount) - 1);
         return new SnapshotCursor(
-                this, (int) computeMinSourceHash(partIndex, partCount), maxSourceHash, version, readAheadBytes);
+                this, source, (int) computeMinSourceHash(partIndex, partCount), maxSourceHash, readAheadBytes);
     }
 
     /** Makes the cursors fail. */
@@ -71,12 +60,6 @@ public final class EdgeSnapshot implements AutoCloseable {
 
     boolean hasFile(RunFile file) {
         return files.contains(file);
-    }
-
-    MergeIterator openIterator(int minSourceHash, int readAheadBytes) {
-        List<Run> allRuns = new ArrayList<>(runs);
-        chunks.forEach(chunk -> allRuns.add(chunk.sortEdges(context.partitioner)));
-        return MergeIterator.openRuns(allRuns, EdgeView.createLowerBound(minSourceHash), version, readAheadBytes);
     }
 
     void requireAvailable() {

@@ -9,6 +9,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.platform.Platform;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +20,18 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard replica's distinct edges, each with the lowest version that it was added with: a log-structured merge tree
- * of sorted immutable runs. It has no log of its own, so only checkpoints are durable.
+ * The distinct edges that start or end at the nodes of one shard replica, at every version: a log-structured merge tree of
+ * sorted immutable runs. It has no log of its own, so only checkpoints are durable. docs/internals/edge-store.md
+ * describes it.
+ *
+ * <p>Additions are idempotent and may come in any order. The store does not know which are still missing, so its owner
+ * must read a version only after it has added all edges, loads and removals up to that version. An edge's <em>first
+ * version</em> is the first since it was last absent.
  *
  * <p>A <em>stage</em> holds edges that have no version yet, and that only its own snapshots show. A checkpoint may have
  * a later state of the stages than at its capture. Repeating the calls since the capture then leads to the same
@@ -58,7 +65,14 @@ public final class EdgeStore implements AutoCloseable {
             Partitioner partitioner,
             int checkpointBytes,
             Consumer<String> onCorruption) {
-        this(platform, workDirectory, Checkpoints.MANIFEST_NAME, partitioner, checkpointBytes, onCorruption);
+        this(
+                platform,
+                workDirectory,
+                Checkpoints.MANIFEST_NAME,
+                MergeRule.REMOVABLE,
+                partitioner,
+                checkpointBytes,
+                onCorruption);
     }
 
     /** Creates a further store for the same checkpoint directories, in which manifestName lists its files. */
@@ -66,12 +80,18 @@ public final class EdgeStore implements AutoCloseable {
             Platform platform,
             Directory workDirectory,
             String manifestName,
+            MergeRule mergeRule,
             Partitioner partitioner,
             int checkpointBytes,
             Consumer<String> onCorruption) {
         this(
                 new StoreContext(
-                        platform, workDirectory, manifestName, partitioner, StoreLimits.createFor(checkpointBytes)),
+                        platform,
+                        workDirectory,
+                        manifestName,
+                        mergeRule,
+                        partitioner,
+                        StoreLimits.createFor(checkpointBytes)),
                 onCorruption);
     }
 
@@ -107,7 +127,7 @@ public final class EdgeStore implements AutoCloseable {
         context.runAfterPendingTasks(() -> {
             try {
                 Checkpoints.Content restored = newScope.isCancelled()
-                        ? Checkpoints.Content.createEmpty()
+                        ? Checkpoints.Content.createEmpty(context.partitioner)
                         : replaceFiles(checkpoint, isReceived);
                 context.loop.execute(() -> {
                     if (newScope.isCancelled()) {
@@ -129,13 +149,57 @@ public final class EdgeStore implements AutoCloseable {
         });
     }
 
-    /** Adds the concatenated {@link io.stitchgraph.core.Edge#encode} records in a range of array, which is retained. */
+    /**
+     * Adds the concatenated {@link io.stitchgraph.core.Edge#encode} records in a range of array, which is retained. Their
+     * flush searches for repeats. The removals and periods up to version must have been added.
+     */
     public void addEdges(long version, byte[] array, int offset, int length) {
         requireOpen();
         Objects.checkFromIndexSize(offset, length, array.length);
         if (length > 0) {
-            content.addEdges(version, array, offset, length);
+            content.addEdges(version, array, offset, length, /* isSearched= */ false);
         }
+    }
+
+    /**
+     * Adds the {@link EdgeBatch} in a range of array, which is retained. Repeats that {@link #dropRepeats} has not dropped
+     * take space until a merge.
+     */
+    public void addBatch(byte[] array, int offset, int length) {
+        requireOpen();
+        readBatch(array, offset, length, /* addsEdges= */ true);
+    }
+
+    /**
+     * Passes a copy of the {@link EdgeBatch} in a range of array without entries that this store's files make redundant.
+     * Adding either batch has the same effect on this store, and on any that has had the same additions. So one replica
+     * can search for all. The callbacks run in the order of the calls. A store that cannot be read drops nothing.
+     */
+    public void dropRepeats(byte[] array, int offset, int length, Consumer<byte[]> callback) {
+        readBatch(array, offset, length, /* addsEdges= */ false);
+        content.requestFilters(KeyFilter.Kind.SORT_KEYS);
+        var filter = new RepeatFilter(
+                context, new RepeatLookup(isReadable() ? content.listReadableRuns() : List.of(), content.getHistory()));
+        scope.submitTask(
+                context.repeatWorker,
+                () -> filter.filterBatch(array, offset, length),
+                callback,
+                () -> callback.accept(Arrays.copyOfRange(array, offset, offset + length)));
+    }
+
+    /**
+     * Hides the edges that removal matches from reads at its version or later. Removals must be added in version order,
+     * and one that does not follow the last is a duplicate. Requires a completed restore.
+     */
+    public void addRemoval(Removal removal) {
+        requireLoaded();
+        requireRemovable();
+        content.addRemoval(removal);
+    }
+
+    /** Returns the version of the last removal that has been added, or 0. */
+    public long getLastRemovalVersion() {
+        return content.getHistory().removals().getLastVersion();
     }
 
     /** Like {@link #addEdges}, to a stage that is created if it does not exist. Requires a completed restore. */
@@ -147,7 +211,7 @@ public final class EdgeStore implements AutoCloseable {
         }
     }
 
-    /** Adds all edges of a stage with version, without rewriting them, and removes the stage, if it exists. */
+    /** Adds all edges of a stage as a load with version, without rewriting them, and removes the stage, if it exists. */
     public void commitStage(long stageId, long version) {
         requireLoaded();
         content.commitStage(stageId, version);
@@ -171,12 +235,12 @@ public final class EdgeStore implements AutoCloseable {
 
     /** Returns the edges of version that have been added so far, or null if the store cannot be read. */
     public @Nullable EdgeSnapshot openSnapshot(long version) {
-        return isReadable() ? content.openSnapshot(version) : null;
+        return isReadable() ? content.openSnapshot(content.createSource(version)) : null;
     }
 
     /** Returns the edges of a stage, which are none if it does not exist, or null if the store cannot be read. */
     public @Nullable EdgeSnapshot openStageSnapshot(long stageId) {
-        return isReadable() ? content.openStageSnapshot(stageId) : null;
+        return isReadable() ? content.openSnapshot(content.createStageSource(stageId)) : null;
     }
 
     /** Returns whether the last checkpoint pins so many replaced files that a merge will soon wait for the next one. */
@@ -216,20 +280,60 @@ public final class EdgeStore implements AutoCloseable {
             byte[] position,
             int limit,
             Consumer<@Nullable Slice<VersionedEdge>> callback) {
-        if (sources.size() > MAX_SOURCE_COUNT) {
-            throw new IllegalArgumentException("sourceCount=" + sources.size() + " exceeds " + MAX_SOURCE_COUNT);
-        }
-        List<byte[]> sourcesCopy = List.copyOf(sources);
+        List<byte[]> keys = copyKeys(sources);
         submitQuery(
                 position,
                 limit,
-                start -> content.createQuery(version, start, limit),
-                query -> query.readEdges(sourcesCopy),
+                () -> createKeySource(version),
+                query -> query.readEdges(keys, /* includesIncoming= */ false),
+                callback);
+    }
+
+    /** Like {@link #scanEdges}, for the edges that start or end at the node with key. */
+    public void readNeighbors(
+            byte[] key, long version, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        submitQuery(
+                position,
+                limit,
+                () -> createKeySource(version),
+                query -> query.readEdges(List.of(key), /* includesIncoming= */ true),
                 callback);
     }
 
     /**
-     * Lists up to limit of the edges that were added before this call and whose first version is at most version. The
+     * Reads the edges that start or end at each of at most {@link #MAX_SOURCE_COUNT} nodes. It stops reading a node at its
+     * first edge beyond maxDegree.
+     *
+     * @param maxEdgeCount the read ends after the node with which its result reaches this many edges
+     * @param callback receives the neighborhoods of a prefix of keys, or null as for {@link #scanEdges}
+     */
+    public void readNeighborhoods(
+            List<byte[]> keys,
+            long version,
+            int maxDegree,
+            int maxEdgeCount,
+            Consumer<@Nullable List<Neighborhood>> callback) {
+        if (maxDegree < 0 || maxEdgeCount < 1) {
+            throw new IllegalArgumentException("maxDegree=%d must be at least 0, and maxEdgeCount=%d at least 1"
+                    .formatted(maxDegree, maxEdgeCount));
+        }
+        submitStep(
+                new NeighborhoodQuery(copyKeys(keys), maxDegree, maxEdgeCount, /* copiesEdges= */ true),
+                version,
+                callback);
+    }
+
+    /** Passes the number of distinct edges that start or end at the node with key, or null as for {@link #scanEdges}. */
+    public void countEdges(byte[] key, long version, Consumer<@Nullable Long> callback) {
+        submitStep(
+                new NeighborhoodQuery(List.of(key), Long.MAX_VALUE, Long.MAX_VALUE, /* copiesEdges= */ false),
+                version,
+                result -> callback.accept(
+                        result == null ? null : result.getFirst().degree()));
+    }
+
+    /**
+     * Lists up to limit of the edges of version that start at this shard and were added before this call. The
      * order depends only on the edges, so a position is valid on every replica. The work per call is bounded, so a
      * slice that is not the last may be short or empty.
      *
@@ -238,19 +342,13 @@ public final class EdgeStore implements AutoCloseable {
      * @throws CorruptDataException if position is malformed
      */
     public void scanEdges(long version, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
-        submitQuery(
-                position, limit, start -> content.createQuery(version, start, limit), EdgeQuery::scanEdges, callback);
+        submitQuery(position, limit, () -> content.createSource(version), EdgeQuery::scanEdges, callback);
     }
 
     /** Like {@link #scanEdges}, for the edges of a stage, which have version 0. */
     public void scanStagedEdges(
             long stageId, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
-        submitQuery(
-                position,
-                limit,
-                start -> content.createStageQuery(stageId, start, limit),
-                EdgeQuery::scanEdges,
-                callback);
+        submitQuery(position, limit, () -> content.createStageSource(stageId), EdgeQuery::scanEdges, callback);
     }
 
     /** Returns the checksums of the bytes that this store has written to its current runs, by file name. */
@@ -270,6 +368,7 @@ public final class EdgeStore implements AutoCloseable {
      * after a restore the filters take some time to load. The hashes are those of the edge's keys.
      */
     public @Nullable EdgeProbe createProbe(Edge edge, long sourceHash, long targetHash) {
+        content.requestFilters(KeyFilter.Kind.SORT_KEYS);
         List<FileRun> runs = content.listReadableRuns();
         return scope.isDamaged() || runs.isEmpty()
                 ? null
@@ -301,6 +400,11 @@ public final class EdgeStore implements AutoCloseable {
     /** Returns the size of the complete run files, with the replaced ones that the last checkpoint or a snapshot pins. */
     public long getDiskBytes() {
         return content.getRunBytes() + content.getPinnedBytes();
+    }
+
+    /** Returns the memory that grows with the content and is not a cache: the block indexes and the removals. */
+    public long getMemoryBytes() {
+        return content.getMemoryBytes();
     }
 
     /** Stops all work and closes the files in the background. The caller may then delete workDirectory. */
@@ -339,14 +443,14 @@ public final class EdgeStore implements AutoCloseable {
     private Checkpoints.Content replaceFiles(@Nullable Directory checkpoint, Predicate<String> isReceived) {
         context.workDirectory.listNames().forEach(context.workDirectory::deleteEntry);
         return checkpoint == null
-                ? Checkpoints.Content.createEmpty()
+                ? Checkpoints.Content.createEmpty(context.partitioner)
                 : Checkpoints.openCheckpoint(context, checkpoint, isReceived);
     }
 
     private void submitQuery(
             byte[] position,
             int limit,
-            Function<EdgeView, EdgeQuery> createQuery,
+            Supplier<EdgeSource> createSource,
             Function<EdgeQuery, Slice<VersionedEdge>> read,
             Consumer<@Nullable Slice<VersionedEdge>> callback) {
         if (limit < 1) {
@@ -359,14 +463,76 @@ public final class EdgeStore implements AutoCloseable {
             return;
         }
         // It reaches the worker in this loop task, before one of its files can be retired.
-        EdgeQuery query = createQuery.apply(start);
+        var query = new EdgeQuery(createSource.get(), start, limit, context.limits.maxReadCost());
         scope.submitTask(context.readWorker, () -> read.apply(query), callback, onFailure);
+    }
+
+    private void submitStep(NeighborhoodQuery query, long version, Consumer<@Nullable List<Neighborhood>> callback) {
+        Runnable onFailure = () -> callback.accept(null);
+        if (!isReadable()) {
+            context.loop.execute(onFailure);
+            return;
+        }
+        EdgeSource source = createKeySource(version);
+        scope.<@Nullable List<Neighborhood>>submitTask(
+                context.readWorker,
+                () -> query.readStep(source, context.limits.maxReadCost()),
+                result -> {
+                    if (result == null) {
+                        submitStep(query, version, callback);
+                    } else {
+                        callback.accept(result);
+                    }
+                },
+                onFailure);
+    }
+
+    private EdgeSource createKeySource(long version) {
+        content.requestFilters(KeyFilter.Kind.SOURCE_HASHES);
+        return content.createSource(version);
+    }
+
+    private static List<byte[]> copyKeys(List<byte[]> keys) {
+        if (keys.size() > MAX_SOURCE_COUNT) {
+            throw new IllegalArgumentException("sourceCount=" + keys.size() + " exceeds " + MAX_SOURCE_COUNT);
+        }
+        return List.copyOf(keys);
+    }
+
+    /** A marker states what the root has committed, so it holds even if its batch is never logged. */
+    private void readBatch(byte[] array, int offset, int length, boolean addsEdges) {
+        requireRemovable();
+        EdgeBatch.readBatch(array, offset, length, new EdgeBatch.Visitor() {
+            @Override
+            public void addEdges(long version, byte[] records, int groupOffset, int groupLength) {
+                if (addsEdges) {
+                    content.addEdges(version, records, groupOffset, groupLength, /* isSearched= */ true);
+                }
+            }
+
+            @Override
+            public void markRemoval(long version) {
+                content.updateMarks(marks -> marks.withRemoval(version));
+            }
+
+            @Override
+            public void markPeriod(long version) {
+                content.updateMarks(marks -> marks.withPeriod(version));
+            }
+        });
+    }
+
+    private void requireRemovable() {
+        if (context.mergeRule != MergeRule.REMOVABLE) {
+            throw new IllegalStateException(
+                    "a store with mergeRule=" + context.mergeRule + " takes no batches or removals");
+        }
     }
 
     private void requireLoaded() {
         requireOpen();
         if (!content.isLoaded()) {
-            throw new IllegalStateException("a change of a stage requires a completed restoreCheckpoint");
+            throw new IllegalStateException("a change of a stage or a removal requires a completed restoreCheckpoint");
         }
     }
 

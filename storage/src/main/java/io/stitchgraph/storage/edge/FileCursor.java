@@ -6,7 +6,7 @@ import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.storage.file.ReadBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over a {@link FileRun}. It reads no block whose versions or sort keys all exceed their limit. */
+/** Iterates over a {@link FileRun}. It reads no block whose versions or sort keys are all beyond their limits. */
 final class FileCursor extends RunCursor {
     private record OpenFile(int fileIndex, ReadBuffer buffer, BlockReader reader) {}
 
@@ -15,6 +15,7 @@ final class FileCursor extends RunCursor {
     private final long maxStoredVersion;
     private final Partitioner partitioner;
     private @Nullable OpenFile openFile;
+    private long minStoredVersion;
     private long maxSortKey = Long.MAX_VALUE;
     private int loadedBlockIndex;
     private int edgeCount;
@@ -44,8 +45,7 @@ final class FileCursor extends RunCursor {
         nextEdgeIndex = edgeCount;
         nextFileIndex = run.findFileIndex(bound.sortKey);
         if (nextFileIndex < run.files.size()) {
-            long[] firstKeys = run.files.get(nextFileIndex).index.firstKeys();
-            nextBlockIndex = Math.max(0, countLowerKeys(firstKeys, firstKeys.length, bound.sortKey) - 1);
+            nextBlockIndex = run.files.get(nextFileIndex).index.findBlockIndex(bound.sortKey);
         }
         while (loadNextBlock()) {
             for (int high = edgeCount; nextEdgeIndex < high; ) {
@@ -64,9 +64,14 @@ final class FileCursor extends RunCursor {
         return false;
     }
 
+    @Override
+    void setMinVersion(long minVersion) {
+        minStoredVersion = minVersion - run.versionOffset;
+    }
+
     private void readEdge(int index) {
         requireNonNull(openFile).reader().readEdge(index, this);
-        version += run.versionOffset;
+        shiftVersions(run.versionOffset);
     }
 
     private boolean loadNextBlock() {
@@ -74,10 +79,11 @@ final class FileCursor extends RunCursor {
             RunFile file = run.files.get(nextFileIndex);
             RunIndex index = file.index;
             for (; file.minVersion <= maxStoredVersion && nextBlockIndex < index.getBlockCount(); nextBlockIndex++) {
-                if (index.firstKeys()[nextBlockIndex] > maxSortKey) {
+                if (index.getFirstKey(nextBlockIndex) > maxSortKey) {
                     return false;
                 }
-                if (index.minVersions()[nextBlockIndex] <= maxStoredVersion) {
+                if (index.getMinVersion(nextBlockIndex) <= maxStoredVersion
+                        && index.getMaxVersion(nextBlockIndex) >= minStoredVersion) {
                     loadBlock(file, nextBlockIndex++);
                     return true;
                 }

@@ -59,16 +59,15 @@ final class FileRun implements Run {
         return new FileRun(List.copyOf(files.subList(count, files.size())), versionOffset, partitioner);
     }
 
-    boolean mayContainEdge(long sortKey) {
-        int fileIndex = findFileIndex(sortKey);
-        return fileIndex < lastKeys.length && files.get(fileIndex).mayContainEdge(sortKey);
+    /** Returns unfilteredResult if the filter that would decide is not in memory. */
+    boolean mayContainEdge(long sortKey, boolean unfilteredResult) {
+        return testFilter(KeyFilter.Kind.SORT_KEYS, sortKey, sortKey, unfilteredResult);
     }
 
     /** The first file that reaches a source hash has it, if any has. */
     @Override
     public boolean mayContainSource(int sourceHash) {
-        int fileIndex = findFileIndex(EdgeView.getMinSortKey(sourceHash));
-        return fileIndex < lastKeys.length && files.get(fileIndex).mayContainSource(sourceHash);
+        return testFilter(KeyFilter.Kind.SOURCE_HASHES, sourceHash, EdgeView.getMinSortKey(sourceHash), true);
     }
 
     @Override
@@ -79,5 +78,14 @@ final class FileRun implements Run {
     @Override
     public FileRun shiftVersions(long offset) {
         return offset == 0 ? this : new FileRun(files, versionOffset + offset, partitioner);
+    }
+
+    private boolean testFilter(KeyFilter.Kind kind, long key, long minSortKey, boolean unfilteredResult) {
+        int fileIndex = findFileIndex(minSortKey);
+        if (fileIndex == lastKeys.length) {
+            return false;
+        }
+        KeyFilter filter = files.get(fileIndex).getFilter(kind);
+        return filter == null ? unfilteredResult : filter.mayContainKey(key);
     }
 }

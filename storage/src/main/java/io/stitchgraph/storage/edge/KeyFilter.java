@@ -22,6 +22,24 @@ final class KeyFilter {
     private static final int KEYS_PER_PARTITION = 16_384;
     private static final int MASK_BIT_COUNT = 5;
 
+    /** The filters of a file, in their stored order. They accept about 1% and 2% of the absent keys. */
+    enum Kind {
+        SORT_KEYS(12),
+        SOURCE_HASHES(10);
+
+        private final int bitsPerKey;
+
+        Kind(int bitsPerKey) {
+            this.bitsPerKey = bitsPerKey;
+        }
+
+        /** Returns about the memory of this filter of a file with summary. */
+        long estimateBytes(RunSummary summary) {
+            return Math.ceilDiv(
+                    bitsPerKey * (this == SORT_KEYS ? summary.edgeCount() : summary.sourceCount()), Byte.SIZE);
+        }
+    }
+
     private final long[] firstKeys;
     /** The index of each partition's first word, and then the number of words. */
     private final int[] wordIndexes;
@@ -48,14 +66,14 @@ final class KeyFilter {
         return filter;
     }
 
-    void encode(ByteWriter writer) {
-        writer.writeVarint(firstKeys.length);
-        for (int index = 0; index < firstKeys.length; index++) {
-            writer.writeLong(firstKeys[index]).writeVarint(wordIndexes[index + 1]);
+    /** Consumes what {@link #decode} would. */
+    static void skipFilter(ByteReader reader) {
+        int wordCount = 0;
+        for (int count = reader.readLength(); count > 0; count--) {
+            reader.readLong();
+            wordCount = reader.readVarint32();
         }
-        for (int index = 0; index < wordIndexes[firstKeys.length]; index++) {
-            writer.writeLong(words.getAtIndex(JAVA_LONG, index));
-        }
+        reader.skipBytes(wordCount * Long.BYTES);
     }
 
     boolean mayContainKey(long key) {
@@ -91,9 +109,8 @@ final class KeyFilter {
         private final IntArrayList wordIndexes = IntArrayList.of(0);
         private final List<long[]> partitions = new ArrayList<>();
 
-        /** With 12 bitsPerKey the filter accepts about 1% of the absent keys, and with 10 about 2%. */
-        Builder(int bitsPerKey) {
-            this.bitsPerKey = bitsPerKey;
+        Builder(Kind kind) {
+            bitsPerKey = kind.bitsPerKey;
         }
 
         void addKey(long key) {
@@ -108,16 +125,19 @@ final class KeyFilter {
             return (long) wordIndexes.topInt() * Long.BYTES;
         }
 
-        /** Requires at least one key. */
-        KeyFilter build(Memory memory) {
+        /** Writes what {@link KeyFilter#decode} consumes. Requires at least one key. */
+        void writeFilter(ByteWriter writer) {
             finishPartition();
-            var filter = new KeyFilter(firstKeys.toLongArray(), wordIndexes.toIntArray(), memory);
-            for (int index = 0; index < partitions.size(); index++) {
-                long[] words = partitions.get(index);
-                MemorySegment.copy(
-                        words, 0, filter.words, JAVA_LONG, (long) wordIndexes.getInt(index) * Long.BYTES, words.length);
+            writer.writeVarint(firstKeys.size());
+            for (int index = 0; index < firstKeys.size(); index++) {
+                writer.writeLong(firstKeys.getLong(index)).writeVarint(wordIndexes.getInt(index + 1));
             }
-            return filter;
+            for (long[] words : partitions) {
+                for (long word : words) {
+                    writer.writeLong(word);
+                }
+            }
+            partitions.clear();
         }
 
         private void finishPartition() {

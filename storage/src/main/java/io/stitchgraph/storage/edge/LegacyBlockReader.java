@@ -81,8 +81,8 @@ final class LegacyBlockReader implements BlockReader {
         view.typeOffset = fields.getInt(start + 4);
         view.typeLength = fields.getInt(start + 5);
         view.version = versions.getLong(index);
-        view.updateSortKey(
-                EdgeView.getSourceHash(partitioner.hashKey(array, view.sourceOffset, view.sourceLength)), partitioner);
+        view.laterCount = 0;
+        view.updateSortKey(partitioner);
     }
 
     private void addRange(int offset, int length) {

@@ -8,7 +8,7 @@ import io.stitchgraph.platform.ByteReader;
  * @param versionOffset is added to the versions in entries
  * @param sortKeys each edge's sort key, for seeking
  * @param offsets each edge's offset in entries, and then the end of the last one
- * @param entries for each edge, the sort key and the version as longs and then the encoded record
+ * @param entries what {@link EdgeView#parseEntry} consumes, for each edge
  */
 record MemoryRun(int edgeCount, long versionOffset, SourceFilter filter, long[] sortKeys, int[] offsets, byte[] entries)
         implements Run {
@@ -26,7 +26,9 @@ record MemoryRun(int edgeCount, long versionOffset, SourceFilter filter, long[] 
 
     @Override
     public Run shiftVersions(long offset) {
-        return new MemoryRun(edgeCount, versionOffset + offset, filter, sortKeys, offsets, entries);
+        return offset == 0
+                ? this
+                : new MemoryRun(edgeCount, versionOffset + offset, filter, sortKeys, offsets, entries);
     }
 
     private final class Cursor extends RunCursor {
@@ -37,9 +39,8 @@ record MemoryRun(int edgeCount, long versionOffset, SourceFilter filter, long[] 
             if (!reader.hasRemaining()) {
                 return false;
             }
-            sortKey = reader.readLong();
-            version = reader.readLong() + versionOffset;
-            parseRecord(reader);
+            parseEntry(reader);
+            shiftVersions(versionOffset);
             return true;
         }
 

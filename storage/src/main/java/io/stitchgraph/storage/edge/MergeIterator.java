@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Merges cursors with a tree of losers, and yields each distinct edge once with its lowest version. */
+/** Merges cursors with a tree of losers, and yields each distinct edge once with the versions that any cursor has of it. */
 final class MergeIterator {
     private final RunCursor[] cursors;
     /** The cursors' sort keys, or Long.MAX_VALUE for an exhausted cursor. */
@@ -105,8 +105,10 @@ final class MergeIterator {
         if (order != 0) {
             return order < 0 ? first : second;
         }
-        boolean isFirstKept = cursors[first].version <= cursors[second].version;
-        isDuplicate[isFirstKept ? second : first] = true;
-        return isFirstKept ? first : second;
+        for (int index = 0; index <= cursors[second].laterCount; index++) {
+            cursors[first].addVersion(cursors[second].getVersion(index));
+        }
+        isDuplicate[second] = true;
+        return first;
     }
 }

@@ -25,6 +25,7 @@ final class MergeJob {
 
     private final StoreContext context;
     private final TaskScope scope;
+    private final StoreContent content;
     private final Executor worker;
     private final JobPacer pacer;
     private final long maxFileBytes;
@@ -48,19 +49,20 @@ final class MergeJob {
     MergeJob(
             StoreContext context,
             TaskScope scope,
+            StoreContent content,
             JobPacer pacer,
             List<Chunk> chunks,
             BitSet omittedIndexes,
             List<FileRun> inputs,
-            long maxFileBytes,
             Listener listener) {
         this.context = context;
         this.scope = scope;
+        this.content = content;
         this.pacer = pacer;
         this.chunks = chunks;
         this.omittedIndexes = omittedIndexes;
         this.inputs = inputs;
-        this.maxFileBytes = maxFileBytes;
+        maxFileBytes = content.getMaxFileBytes();
         this.listener = listener;
         worker = chunks.isEmpty() ? context.mergeWorker : context.flushWorker;
         remainingInputs = inputs;
@@ -161,6 +163,9 @@ final class MergeJob {
         EdgeView edge = requireNonNull(edges).readNextEdge();
         while (edgeIndex < omittedIndexes.length() && omittedIndexes.get(edgeIndex++)) {
             edge = edges.readNextEdge();
+        }
+        if (edge != null) {
+            content.compactVersions(edge);
         }
         return edge;
     }

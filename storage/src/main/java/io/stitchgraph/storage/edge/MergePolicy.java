@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Decides which runs to merge. A merge keeps each edge's lowest version, so any subset of runs is a valid choice. Runs
+ * Decides which runs to merge. A merge drops only versions that no read needs, so any subset of runs is a valid choice. Runs
  * of one size tier are merged to bound the number of runs. A full merge, of all runs, bounds the redundant bytes: the
  * edges and sources that several runs store. journal/edge-store-layout.md has the measurements.
  */

@@ -160,11 +160,11 @@ final class MergeScheduler {
         var job = new MergeJob(
                 context,
                 scope,
+                content,
                 pacer,
                 List.of(),
                 new BitSet(),
                 inputs,
-                content.getMaxFileBytes(),
                 (progressedJob, replacedFiles, isDone) -> {
                     if (isDone) {
                         removeMerge(tier);

@@ -17,6 +17,8 @@ final class PackedBlockReader implements BlockReader {
     private final IntColumn edgeCounts = new IntColumn();
     private final IntColumn versionPageIndexes = new IntColumn();
     private final IntColumn versionOffsets = new IntColumn();
+    private final LaterVersionColumn laterVersions = new LaterVersionColumn();
+    private boolean hasLaterVersions;
     private int[] sourceIndexes = IntArrays.EMPTY_ARRAY;
     /** The source, target and type of the edge that was read last. */
     private byte[] keys = EdgeView.EMPTY;
@@ -34,7 +36,7 @@ final class PackedBlockReader implements BlockReader {
 
     @Override
     public int loadBlock(ByteReader block) {
-        block.readVarintBelow(1); // optionalColumns
+        hasLaterVersions = block.readVarintBelow(2) == 1;
         int edgeCount = block.readVarint32();
         int sourceCount = block.readVarint32();
         sources.loadColumn(block, sourceCount);
@@ -43,6 +45,9 @@ final class PackedBlockReader implements BlockReader {
         types.loadColumn(block, edgeCount);
         versionPageIndexes.loadColumn(block);
         versionOffsets.loadColumn(block);
+        if (hasLaterVersions) {
+            laterVersions.loadColumn(block, edgeCount);
+        }
         sourceIndexes = IntArrays.grow(sourceIndexes, edgeCount, 0);
         int edgeIndex = 0;
         for (int index = 0; index < sourceCount; index++) {
@@ -71,6 +76,10 @@ final class PackedBlockReader implements BlockReader {
         view.typeLength = types.readKey(index, keys, view.typeOffset);
         view.version =
                 versionPages[versionPageIndexes.getValue(index)] << VERSION_PAGE_BITS | versionOffsets.getValue(index);
+        view.laterCount = 0;
+        if (hasLaterVersions) {
+            laterVersions.readVersions(index, view);
+        }
         view.updateSortKey(sourceHash, partitioner);
     }
 }

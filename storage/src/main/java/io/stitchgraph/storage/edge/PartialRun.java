@@ -2,6 +2,7 @@ package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.Memory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +32,7 @@ record PartialRun(List<RunFile> files, List<KeyRange> lostRanges) implements Aut
     }
 
     /** Blocks. */
-    static PartialRun openFiles(Directory directory, List<RunFile.Descriptor> descriptors) {
+    static PartialRun openFiles(Directory directory, List<RunFile.Descriptor> descriptors, Memory memory) {
         Set<String> names = Set.copyOf(directory.listNames());
         var run = new PartialRun(new ArrayList<>(), new ArrayList<>());
         long previousKey = Long.MIN_VALUE;
@@ -42,10 +43,10 @@ record PartialRun(List<RunFile> files, List<KeyRange> lostRanges) implements Aut
                 continue;
             }
             try {
-                RunFile file = RunFile.openFile(descriptor, directory.openFile(descriptor.name()));
+                RunFile file = RunFile.openFile(descriptor, directory.openFile(descriptor.name()), memory);
                 run.files.add(file);
                 if (isPreviousLost) {
-                    run.lostRanges.add(new KeyRange(previousKey, file.index.firstKeys()[0]));
+                    run.lostRanges.add(new KeyRange(previousKey, file.index.getFirstKey(0)));
                 }
                 previousKey = file.index.lastKey();
                 isPreviousLost = false;

@@ -13,7 +13,7 @@ final class Positions {
 
     static byte[] encodePosition(EdgeView bound) {
         var writer = new ByteWriter().writeByte(FORMAT_VERSION).writeLong(bound.sortKey);
-        bound.copyEdge().edge().encode(writer);
+        bound.writeRecord(writer);
         Checksums.appendChecksum(writer, 0, 0);
         return writer.toByteArray();
     }

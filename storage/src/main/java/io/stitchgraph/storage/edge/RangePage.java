@@ -5,6 +5,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.Memory;
 import io.stitchgraph.storage.edge.PartialRun.KeyRange;
 import io.stitchgraph.storage.file.Checksums;
 import java.util.ArrayList;
@@ -15,19 +16,23 @@ import org.jspecify.annotations.Nullable;
  * All edges of a checkpoint from a requested sort key up to {@link #lastKey}, for a {@link RunRepairer}.
  *
  * <pre>
- * page = lastKey:long (sortKey:long version:long edge)* checksum
+ * page = lastKey:long marks:VersionMarks entry* checksum      entries of {@link EdgeView#parseEntry}
  * </pre>
  *
  * The checksum is bound to the requested key.
  */
 final class RangePage {
     final long lastKey;
+    /** The entries may be newer than the requester's checkpoint, whose merges then need these before its log has them. */
+    final VersionMarks marks;
+
     private final ByteReader reader;
     private final EdgeView edge = new EdgeView();
 
     RangePage(byte[] bytes, long minKey) {
         reader = Checksums.verifyChecksum(new ByteReader(bytes), minKey);
         lastKey = reader.readLong();
+        marks = VersionMarks.decode(reader);
     }
 
     /**
@@ -37,18 +42,19 @@ final class RangePage {
      */
     static byte[] readPage(
             Directory checkpoint,
-            List<RunManifest.RunEntry> runs,
+            RunManifest manifest,
             KeyRange range,
             int maxBytes,
-            Partitioner partitioner) {
+            Partitioner partitioner,
+            Memory memory) {
         List<PartialRun> openRuns = new ArrayList<>();
         try {
             var start = new EdgeView();
             start.sortKey = range.minKey();
             long maxKey = range.maxKey();
             List<RunCursor> cursors = new ArrayList<>();
-            for (RunManifest.RunEntry entry : runs) {
-                PartialRun run = PartialRun.openFiles(checkpoint, entry.files());
+            for (RunManifest.RunEntry entry : manifest.runs()) {
+                PartialRun run = PartialRun.openFiles(checkpoint, entry.files(), memory);
                 openRuns.add(run);
                 for (KeyRange lost : run.lostRanges()) {
                     if (lost.maxKey() >= range.minKey()) {
@@ -61,7 +67,8 @@ final class RangePage {
                     cursors.add(cursor);
                 }
             }
-            return encodePage(new MergeIterator(cursors), new KeyRange(range.minKey(), maxKey), maxBytes);
+            return encodePage(
+                    new MergeIterator(cursors), new KeyRange(range.minKey(), maxKey), manifest.marks(), maxBytes);
         } finally {
             openRuns.forEach(PartialRun::close);
         }
@@ -73,13 +80,11 @@ final class RangePage {
         if (!reader.hasRemaining()) {
             return null;
         }
-        edge.sortKey = reader.readLong();
-        edge.version = reader.readLong();
-        edge.parseRecord(reader);
+        edge.parseEntry(reader);
         return edge;
     }
 
-    private static byte[] encodePage(MergeIterator edges, KeyRange range, int maxBytes) {
+    private static byte[] encodePage(MergeIterator edges, KeyRange range, VersionMarks marks, int maxBytes) {
         var records = new ByteWriter();
         long lastKey = range.maxKey();
         long currentKey = range.minKey();
@@ -96,7 +101,7 @@ final class RangePage {
                     currentKey = next.sortKey;
                     currentKeyOffset = records.getLength();
                 }
-                next.copyEdge().edge().encode(records.writeLong(next.sortKey).writeLong(next.version));
+                next.writeEntry(records);
             }
         } catch (CorruptDataException _) {
             // The damaged block may have further edges with currentKey.
@@ -104,6 +109,7 @@ final class RangePage {
             records.truncate(currentKeyOffset);
         }
         ByteWriter page = new ByteWriter().writeLong(lastKey);
+        marks.encode(page);
         page.writeRaw(records.getArray(), 0, records.getLength());
         Checksums.appendChecksum(page, 0, range.minKey());
         return page.toByteArray();

@@ -1,14 +1,12 @@
 package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.core.Partitioner;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the edges of a flush that a run already has with the same or a lower version, so that repeats take no disk
+ * Finds the edges of a flush that are repeats, so that they take no disk
  * space and cause no merge. An edge that it does not reach is written, which is harmless. Used by one serial worker.
  */
 final class RepeatScan {
@@ -38,8 +36,8 @@ final class RepeatScan {
         return hasReachedEnd && repeatCount == edgeCount;
     }
 
-    /** Looks up the next edges in runs, and returns whether another step is worthwhile. */
-    boolean scanStep(List<FileRun> runs) {
+    /** Looks up the next edges in the runs, and returns whether another step is worthwhile. */
+    boolean scanStep(RepeatLookup lookup) {
         if (edges == null) {
             edges = MergeIterator.openRuns(
                     chunks.stream().map(chunk -> chunk.sortEdges(partitioner)).toList(),
@@ -47,25 +45,15 @@ final class RepeatScan {
                     Long.MAX_VALUE,
                     0);
         }
-        FileRun[] largestFirst = runs.stream()
-                .sorted(Comparator.comparingLong(run -> -run.fileBytes))
-                .toArray(FileRun[]::new);
-        var cursors = new RunCursor[largestFirst.length];
-        Arrays.setAll(cursors, index -> largestFirst[index].openCursor(0, Long.MAX_VALUE));
         for (int count = 0; count < STEP_EDGE_COUNT; count++, edgeCount++) {
             EdgeView edge = edges.readNextEdge();
             if (edge == null) {
                 hasReachedEnd = true;
                 return false;
             }
-            for (int index = 0; index < cursors.length; index++) {
-                if (largestFirst[index].mayContainEdge(edge.sortKey)
-                        && cursors[index].findEdge(edge)
-                        && cursors[index].version <= edge.version) {
-                    repeatIndexes.set(edgeCount);
-                    repeatCount++;
-                    break;
-                }
+            if (lookup.isRepeat(edge)) {
+                repeatIndexes.set(edgeCount);
+                repeatCount++;
             }
         }
         return (long) repeatCount * MAX_EDGES_PER_REPEAT >= edgeCount;

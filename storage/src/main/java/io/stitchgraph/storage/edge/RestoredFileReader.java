@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finishes a restore in the background: loads the filters of its files, and then verifies their blocks, once and at a
+ * Finishes a restore in the background: verifies the blocks of its files, once and at a
  * low rate. The checkpoint's manifest, against which the server scrubs them from then on, vouches for any damage that a
  * file of release 0.3.0 had at the upgrade. On the event loop.
  */
@@ -27,23 +27,8 @@ final class RestoredFileReader {
         this.files = new ArrayList<>(files);
     }
 
-    /** Continues with the files from fileIndex. */
-    void loadFilters(int fileIndex) {
-        if (fileIndex == files.size()) {
-            verifyLastFile(0);
-            return;
-        }
-        RunFile file = files.get(fileIndex);
-        boolean isOpen = content.listFiles().contains(file);
-        scope.submitTask(
-                context.mergeWorker,
-                () -> {
-                    if (isOpen) {
-                        file.loadFilters(context.memory);
-                    }
-                    return fileIndex + 1;
-                },
-                this::loadFilters);
+    void verifyFiles() {
+        verifyLastFile(0);
     }
 
     private void verifyLastFile(int blockIndex) {

@@ -13,6 +13,9 @@ abstract class RunCursor extends EdgeView {
      */
     abstract boolean seekEdge(EdgeView bound, long maxSortKey);
 
+    /** Lets the cursor omit the entries whose versions are all below minVersion. */
+    void setMinVersion(long minVersion) {}
+
     /** Returns whether the run has edge, which the cursor then views. */
     final boolean findEdge(EdgeView edge) {
         return seekEdge(edge, edge.sortKey) && compareEdge(edge) == 0;

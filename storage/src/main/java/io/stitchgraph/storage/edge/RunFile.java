@@ -8,16 +8,16 @@ import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.platform.Memory;
 import io.stitchgraph.storage.file.Checksums;
 import io.stitchgraph.storage.file.ReadBuffer;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An open file with one range of a run: blocks, the {@link Filters} and the {@link RunIndex}, each with a checksum that
+ * An open file with one range of a run: blocks, the {@link KeyFilter}s and the {@link RunIndex}, each with a checksum that
  * is bound to the file's name and the position. A file of release 0.3.0 is a whole run, without filters. Thread-safe.
  */
 final class RunFile {
     static final int LEGACY_FORMAT_VERSION = 1;
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     private static final int VERIFY_BUFFER_BYTES = 256 << 10;
 
@@ -28,8 +28,10 @@ final class RunFile {
     private final DiskFile file;
     private final @Nullable FileChecksums writtenChecksums;
 
-    /** Null until the filters of a restored file have been loaded. */
-    private volatile @Nullable Filters filters;
+    /** Each is null unless the {@link FilterCache} holds it. */
+    private volatile @Nullable KeyFilter sortKeyFilter;
+
+    private volatile @Nullable KeyFilter sourceFilter;
 
     /** A file's entry in the checkpoint manifest. */
     record Descriptor(int formatVersion, String name, long indexPosition, long fileBytes) {
@@ -47,30 +49,22 @@ final class RunFile {
         }
     }
 
-    record Filters(KeyFilter sortKeys, KeyFilter sourceHashes) {}
-
-    RunFile(
-            Descriptor descriptor,
-            DiskFile file,
-            RunIndex index,
-            @Nullable Filters filters,
-            @Nullable FileChecksums writtenChecksums) {
+    RunFile(Descriptor descriptor, DiskFile file, RunIndex index, @Nullable FileChecksums writtenChecksums) {
         this.descriptor = descriptor;
         this.file = file;
         this.index = index;
-        this.filters = filters;
         this.writtenChecksums = writtenChecksums;
-        minVersion = Arrays.stream(index.minVersions()).min().orElseThrow();
+        minVersion = IntStream.range(0, index.getBlockCount())
+                .mapToLong(index::getMinVersion)
+                .min()
+                .orElseThrow();
     }
 
     /** Takes ownership of file, and verifies its size and index but not its blocks. */
-    static RunFile openFile(Descriptor descriptor, DiskFile file) {
+    static RunFile openFile(Descriptor descriptor, DiskFile file, Memory memory) {
         try {
-            ByteReader reader = readIndex(descriptor, file);
-            RunIndex index = descriptor.formatVersion() == LEGACY_FORMAT_VERSION
-                    ? RunIndex.decodeLegacy(reader)
-                    : RunIndex.decode(reader);
-            return new RunFile(descriptor, file, index, null, null);
+            RunIndex index = RunIndex.decode(readIndex(descriptor, file), descriptor.formatVersion(), memory);
+            return new RunFile(descriptor, file, index, null);
         } catch (RuntimeException failure) {
             file.close();
             throw failure;
@@ -95,23 +89,26 @@ final class RunFile {
         return descriptor.fileBytes();
     }
 
-    /** Returns false while the filters are not loaded. */
-    boolean mayContainEdge(long sortKey) {
-        Filters loaded = filters;
-        return loaded != null && loaded.sortKeys().mayContainKey(sortKey);
+    @Nullable
+    KeyFilter getFilter(KeyFilter.Kind kind) {
+        return kind == KeyFilter.Kind.SORT_KEYS ? sortKeyFilter : sourceFilter;
     }
 
-    /** Returns true while the filters are not loaded. */
-    boolean mayContainSource(int sourceHash) {
-        Filters loaded = filters;
-        return loaded == null || loaded.sourceHashes().mayContainKey(sourceHash);
-    }
-
-    void loadFilters(Memory memory) {
-        if (!isLegacy()) {
-            ByteReader reader = readFilters();
-            filters = new Filters(KeyFilter.decode(reader, memory), KeyFilter.decode(reader, memory));
+    void setFilter(KeyFilter.Kind kind, @Nullable KeyFilter filter) {
+        if (kind == KeyFilter.Kind.SORT_KEYS) {
+            sortKeyFilter = filter;
+        } else {
+            sourceFilter = filter;
         }
+    }
+
+    /** Blocks. A file of release 0.3.0 has none. */
+    KeyFilter readFilter(KeyFilter.Kind kind, Memory memory) {
+        ByteReader reader = readFilters();
+        if (kind == KeyFilter.Kind.SOURCE_HASHES) {
+            KeyFilter.skipFilter(reader);
+        }
+        return KeyFilter.decode(reader, memory);
     }
 
     ReadBuffer createBuffer(int readAheadBytes) {
@@ -120,8 +117,8 @@ final class RunFile {
 
     /** Returns the verified content of a block. */
     ByteReader readBlock(ReadBuffer buffer, int blockIndex) {
-        long[] positions = index.positions();
-        return readVerifiedRange(descriptor.name(), buffer, positions[blockIndex], positions[blockIndex + 1]);
+        return readVerifiedRange(
+                descriptor.name(), buffer, index.getPosition(blockIndex), index.getPosition(blockIndex + 1));
     }
 
     /**
@@ -130,9 +127,9 @@ final class RunFile {
      */
     int verifyBlocks(int startBlockIndex, long maxBytes) {
         ReadBuffer buffer = createBuffer(VERIFY_BUFFER_BYTES);
-        long[] positions = index.positions();
         int blockIndex = startBlockIndex;
-        while (blockIndex < index.getBlockCount() && positions[blockIndex] - positions[startBlockIndex] < maxBytes) {
+        while (blockIndex < index.getBlockCount()
+                && index.getPosition(blockIndex) - index.getPosition(startBlockIndex) < maxBytes) {
             readBlock(buffer, blockIndex++);
         }
         if (blockIndex == index.getBlockCount()) {
@@ -149,7 +146,7 @@ final class RunFile {
     }
 
     private ByteReader readFilters() {
-        long start = index.positions()[index.getBlockCount()];
+        long start = index.getPosition(index.getBlockCount());
         return readVerifiedRange(descriptor.name(), createBuffer(0), start, descriptor.indexPosition());
     }
 

@@ -5,6 +5,7 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.FileChecksums;
+import io.stitchgraph.platform.Memory;
 import io.stitchgraph.storage.edge.PartialRun.KeyRange;
 import io.stitchgraph.storage.file.ReadBuffer;
 import java.util.function.Consumer;
@@ -18,10 +19,10 @@ final class RunFileRepair {
     private RunFileRepair() {}
 
     /** Returns whether the file fileName, which is created if it is absent, passes every checksum of the file that descriptor names. */
-    static boolean isIntact(Directory directory, String fileName, RunFile.Descriptor descriptor) {
+    static boolean isIntact(Directory directory, String fileName, RunFile.Descriptor descriptor, Memory memory) {
         RunFile file = null;
         try {
-            file = RunFile.openFile(descriptor, directory.openFile(fileName));
+            file = RunFile.openFile(descriptor, directory.openFile(fileName), memory);
             file.verifyBlocks(0, Long.MAX_VALUE);
             return true;
         } catch (CorruptDataException _) {
@@ -37,9 +38,10 @@ final class RunFileRepair {
      * Replaces the file with an intact copy and returns true, if at most one bit of each chunk is inverted. The CRC-32 in
      * checksums locates the bit, and the file's own CRC32C confirms the result.
      */
-    static boolean correctBits(Directory directory, RunFile.Descriptor descriptor, FileChecksums checksums) {
+    static boolean correctBits(
+            Directory directory, RunFile.Descriptor descriptor, FileChecksums checksums, Memory memory) {
         boolean isCorrected = copyCorrectedChunks(directory, descriptor.name(), checksums)
-                && isIntact(directory, TEMPORARY_FILE_NAME, descriptor);
+                && isIntact(directory, TEMPORARY_FILE_NAME, descriptor, memory);
         if (isCorrected) {
             directory.renameEntry(TEMPORARY_FILE_NAME, descriptor.name());
         }
@@ -52,7 +54,7 @@ final class RunFileRepair {
             RunFile file, Partitioner partitioner, Consumer<KeyRange> onLoss) {
         ReadBuffer buffer = file.createBuffer(0);
         BlockReader reader = file.index.createBlockReader(partitioner);
-        long[] firstKeys = file.index.firstKeys();
+        RunIndex index = file.index;
         return new Supplier<@Nullable EdgeView>() {
             private final EdgeView edge = new EdgeView();
             private int blockIndex;
@@ -62,16 +64,17 @@ final class RunFileRepair {
             @Override
             public @Nullable EdgeView get() {
                 for (; edgeIndex == edgeCount; blockIndex++) {
-                    if (blockIndex == firstKeys.length) {
+                    if (blockIndex == index.getBlockCount()) {
                         return null;
                     }
                     try {
                         edgeCount = reader.loadBlock(file.readBlock(buffer, blockIndex));
                         edgeIndex = 0;
                     } catch (CorruptDataException _) {
-                        boolean isLast = blockIndex + 1 == firstKeys.length;
+                        boolean isLast = blockIndex + 1 == index.getBlockCount();
                         onLoss.accept(new KeyRange(
-                                firstKeys[blockIndex], isLast ? file.index.lastKey() : firstKeys[blockIndex + 1]));
+                                index.getFirstKey(blockIndex),
+                                isLast ? index.lastKey() : index.getFirstKey(blockIndex + 1)));
                     }
                 }
                 reader.readEdge(edgeIndex++, edge);

@@ -13,15 +13,22 @@ import java.util.TreeMap;
  * The file that lists an edge store's runs in a checkpoint. Calls block.
  *
  * <pre>
- * manifest = runs stageCount:varint (stageId:varint runs)*
+ * manifest = runs stageCount:varint (stageId:varint runs)* marks:VersionMarks list of Removal
  * runs     = list of (versionOffset:varint list of RunFile.Descriptor)
  * </pre>
+ *
+ * Format 2 has neither marks nor removals.
  */
-record RunManifest(List<RunEntry> runs, SortedMap<Long, List<RunEntry>> runsByStageId, boolean isLegacy) {
+record RunManifest(
+        List<RunEntry> runs,
+        SortedMap<Long, List<RunEntry>> runsByStageId,
+        VersionMarks marks,
+        List<Removal> removals,
+        boolean isLegacy) {
     /** A manifest of release 0.3.0 is a list of files, each of which is a run. */
     private static final int LEGACY_FORMAT_VERSION = 1;
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     record RunEntry(long versionOffset, List<RunFile.Descriptor> files) {
         private static RunEntry decode(ByteReader reader) {
@@ -41,13 +48,22 @@ record RunManifest(List<RunEntry> runs, SortedMap<Long, List<RunEntry>> runsBySt
         CheckedFiles.Content content = CheckedFiles.readFile(checkpoint, name, LEGACY_FORMAT_VERSION, FORMAT_VERSION);
         ByteReader reader = content.reader();
         if (content.formatVersion() == LEGACY_FORMAT_VERSION) {
-            return new RunManifest(reader.readList(RunEntry::decodeLegacy), new TreeMap<>(), true);
+            return new RunManifest(
+                    reader.readList(RunEntry::decodeLegacy), new TreeMap<>(), VersionMarks.EMPTY, List.of(), true);
         }
-        var manifest = new RunManifest(reader.readList(RunEntry::decode), new TreeMap<>(), false);
+        List<RunEntry> runs = reader.readList(RunEntry::decode);
+        SortedMap<Long, List<RunEntry>> runsByStageId = new TreeMap<>();
         for (int count = reader.readLength(); count > 0; count--) {
-            manifest.runsByStageId.put(reader.readVarint(), reader.readList(RunEntry::decode));
+            runsByStageId.put(reader.readVarint(), reader.readList(RunEntry::decode));
         }
-        return manifest;
+        return content.formatVersion() > 2
+                ? new RunManifest(
+                        runs, runsByStageId, VersionMarks.decode(reader), reader.readList(Removal::decode), false)
+                : new RunManifest(runs, runsByStageId, VersionMarks.EMPTY, List.of(), false);
+    }
+
+    RunManifest withMarks(VersionMarks addedMarks) {
+        return new RunManifest(runs, runsByStageId, marks.mergeWith(addedMarks), removals, isLegacy);
     }
 
     /** Writes the current format, and returns the file's checksums. */
@@ -56,6 +72,8 @@ record RunManifest(List<RunEntry> runs, SortedMap<Long, List<RunEntry>> runsBySt
             writer.writeList(runs, RunEntry::encode).writeVarint(runsByStageId.size());
             runsByStageId.forEach(
                     (stageId, stageRuns) -> writer.writeVarint(stageId).writeList(stageRuns, RunEntry::encode));
+            marks.encode(writer);
+            writer.writeList(removals, Removal::encode);
         });
     }
 }

@@ -94,6 +94,7 @@ public final class RunRepairer implements CheckpointRepairer {
         Loss loss = losses.removeFirst();
         var page = new RangePage(response, loss.range().minKey());
         writeFile(page::readNextEdge, loss.files());
+        manifestsByName.computeIfPresent(loss.manifestName(), (_, manifest) -> manifest.withMarks(page.marks));
         if (page.lastKey < loss.range().maxKey()) {
             losses.addFirst(new Loss(
                     loss.manifestName(),
@@ -120,14 +121,14 @@ public final class RunRepairer implements CheckpointRepairer {
         }
         RunManifest manifest = RunManifest.readFile(checkpoint, manifestName);
         // The requester's files may reflect a stage's commit, although its checkpoint's index precedes that entry.
-        // Nothing
-        // binds the files of release 0.3.0 to their index.
+        // Nothing binds the files of release 0.3.0 to their index.
         if (!manifest.runsByStageId().isEmpty() || manifest.isLegacy()) {
             throw new CorruptDataException(
                     "a checkpoint with a stage or of release 0.3.0 may lack the requested edges");
         }
         var range = new KeyRange(reader.readLong(), reader.readLong());
-        return RangePage.readPage(checkpoint, manifest.runs(), range, STEPS_PER_PAGE * limits.stepBytes(), partitioner);
+        return RangePage.readPage(
+                checkpoint, manifest, range, STEPS_PER_PAGE * limits.stepBytes(), partitioner, memory);
     }
 
     private void repairStore(Directory directory, String manifestName) {
@@ -141,7 +142,7 @@ public final class RunRepairer implements CheckpointRepairer {
         List<KeyRange> lostRanges = new ArrayList<>();
         for (RunEntry entry : manifest.runs()) {
             Set<String> damagedNames = correctFiles(directory, entry);
-            try (PartialRun run = PartialRun.openFiles(directory, entry.files())) {
+            try (PartialRun run = PartialRun.openFiles(directory, entry.files(), memory)) {
                 List<RunFile.Descriptor> files = new ArrayList<>();
                 for (RunFile file : run.files()) {
                     if (damagedNames.contains(file.descriptor.name())) {
@@ -159,17 +160,19 @@ public final class RunRepairer implements CheckpointRepairer {
         List<RunFile.Descriptor> fetchedFiles = new ArrayList<>();
         KeyRange.mergeRanges(lostRanges).forEach(range -> losses.add(new Loss(manifestName, range, fetchedFiles)));
         runs.add(new RunEntry(0, fetchedFiles));
-        manifestsByName.put(manifestName, new RunManifest(runs, manifest.runsByStageId(), false));
+        manifestsByName.put(
+                manifestName,
+                new RunManifest(runs, manifest.runsByStageId(), manifest.marks(), manifest.removals(), false));
     }
 
     /** Corrects inverted bits in the files of run, and returns the names of those that are still damaged or missing. */
     private Set<String> correctFiles(Directory directory, RunEntry run) {
         Set<String> damagedNames = new HashSet<>();
         for (RunFile.Descriptor file : run.files()) {
-            if (!RunFileRepair.isIntact(directory, file.name(), file)) {
+            if (!RunFileRepair.isIntact(directory, file.name(), file, memory)) {
                 hasFoundDamage = true;
                 FileChecksums checksums = checksumsByName.get(file.name());
-                if (checksums == null || !RunFileRepair.correctBits(directory, file, checksums)) {
+                if (checksums == null || !RunFileRepair.correctBits(directory, file, checksums, memory)) {
                     damagedNames.add(file.name());
                 }
             }

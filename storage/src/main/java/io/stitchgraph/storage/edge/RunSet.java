@@ -31,7 +31,7 @@ final class RunSet {
     private final boolean isStage;
     private final MergeScheduler merges;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
-    private @Nullable Batch tail;
+    private final Tail tail;
     private @Nullable MergeJob flush;
     private EventLoop.@Nullable Timer idleTimer;
     /** Counts all added bytes. They are flushed in order, so flushedBytes identifies a prefix of the batches. */
@@ -41,6 +41,9 @@ final class RunSet {
     private long lastAdditionNanos;
     private long versionOffset;
     private boolean isIdle;
+    /** Counts the added bytes up to the last ones that have not passed {@link EdgeStore#dropRepeats}. */
+    private long unsearchedEndBytes;
+
     private boolean isCommitted;
     private boolean isFlushing;
     private boolean isStopped;
@@ -50,6 +53,7 @@ final class RunSet {
         this.scope = scope;
         this.content = content;
         this.isStage = isStage;
+        tail = new Tail(content::compactVersions);
         merges = new MergeScheduler(context, scope, content, this);
         lastAdditionNanos = context.loop.getNanoTime() - PACING_NANOS;
     }
@@ -73,9 +77,7 @@ final class RunSet {
     List<Chunk.View> listChunks() {
         List<Chunk.View> views = new ArrayList<>();
         chunks.forEach(chunk -> views.add(new Chunk.View(chunk, versionOffset)));
-        if (tail != null) {
-            views.add(new Chunk.View(new Chunk(tail), versionOffset));
-        }
+        tail.listParts().forEach(chunk -> views.add(new Chunk.View(chunk, versionOffset)));
         return views;
     }
 
@@ -103,13 +105,18 @@ final class RunSet {
         return merges.isMerging();
     }
 
-    void addEdges(long version, byte[] array, int offset, int length) {
-        tail = new Batch(version, array, offset, length, tail);
+    /** @param isSearched whether the flush can omit its search for repeats */
+    void addEdges(long version, byte[] array, int offset, int length, boolean isSearched) {
+        tail.addEdges(version, array, offset, length);
         addedBytes += length;
+        if (!isSearched) {
+            unsearchedEndBytes = addedBytes;
+            content.requestFilters(KeyFilter.Kind.SORT_KEYS);
+        }
         isIdle = false;
         lastAdditionNanos = context.loop.getNanoTime();
         context.mergeBudget.recordAddition(length, lastAdditionNanos);
-        if (tail.totalBytes >= context.limits.chunkBytes()) {
+        if (tail.getByteCount() >= context.limits.chunkBytes()) {
             sealTail();
             scheduleFlush();
         }
@@ -135,14 +142,13 @@ final class RunSet {
             idleTimer.cancel();
         }
         chunks.clear();
-        tail = null;
+        tail.removeBatches();
         flushedBytes = addedBytes;
     }
 
     void sealTail() {
-        if (tail != null) {
-            var chunk = new Chunk(tail);
-            tail = null;
+        Chunk chunk = tail.removeBatches();
+        if (chunk != null) {
             chunks.add(chunk);
             // No request waits for the chunks of a stage.
             Executor worker = isStage ? context.flushWorker : context.sortWorker;
@@ -203,7 +209,7 @@ final class RunSet {
         continueScan(
                 inputs,
                 new RepeatScan(inputs, context.partitioner),
-                !merges.listRuns().isEmpty());
+                unsearchedEndBytes > flushedBytes && !merges.listRuns().isEmpty());
     }
 
     /** Writing a repeat is faster than finding it, so a large backlog ends the scan. */
@@ -212,10 +218,10 @@ final class RunSet {
             return;
         }
         if (isWorthwhile && addedBytes - flushedBytes < MAX_SCANNED_FLUSHES * context.limits.flushBytes()) {
-            List<FileRun> runs = merges.listRuns();
+            var lookup = new RepeatLookup(merges.listRuns(), content.getHistory());
             scope.submitTask(
                     context.flushWorker,
-                    () -> scan.scanStep(runs),
+                    () -> scan.scanStep(lookup),
                     result -> continueScan(inputs, scan, result),
                     // A checkpoint may wait for this flush, and the repair of a damaged run waits for that checkpoint.
                     () -> continueScan(inputs, scan, false));
@@ -241,8 +247,7 @@ final class RunSet {
                 content.handleChange(List.of());
             }
         };
-        flush = new MergeJob(
-                context, scope, pacer, inputs, repeatIndexes, List.of(), content.getMaxFileBytes(), listener);
+        flush = new MergeJob(context, scope, content, pacer, inputs, repeatIndexes, List.of(), listener);
         flush.writeNextFile();
     }
 

@@ -1,13 +1,13 @@
 package io.stitchgraph.storage.edge;
 
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.platform.Memory;
 import io.stitchgraph.storage.file.Checksums;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,14 +24,12 @@ final class RunWriter {
     private final Supplier<@Nullable EdgeView> input;
     private final long maxFileBytes;
     private final BlockWriter block = new BlockWriter();
-    private final KeyFilter.Builder edgeFilter = new KeyFilter.Builder(/* bitsPerKey= */ 12);
-    private final KeyFilter.Builder sourceFilter = new KeyFilter.Builder(/* bitsPerKey= */ 10);
+    private final KeyFilter.Builder edgeFilter = new KeyFilter.Builder(KeyFilter.Kind.SORT_KEYS);
+    private final KeyFilter.Builder sourceFilter = new KeyFilter.Builder(KeyFilter.Kind.SOURCE_HASHES);
     private final UltraLogLog edgeSketch = RunSummary.createSketch();
     private final UltraLogLog sourceSketch = RunSummary.createSketch();
     private final ByteWriter output = new ByteWriter();
-    private final LongArrayList firstKeys = new LongArrayList();
-    private final LongArrayList positions = LongArrayList.of(0);
-    private final LongArrayList minVersions = new LongArrayList();
+    private final RunIndex.Writer index = new RunIndex.Writer();
     private final FileChecksums.Builder fileChecksums = new FileChecksums.Builder();
     private @Nullable EdgeView nextEdge;
     private long writtenBytes;
@@ -73,7 +71,7 @@ final class RunWriter {
     @Nullable
     RunFile writeStep(boolean shouldSync) {
         while (output.getLength() < limits.stepBytes()) {
-            if (nextEdge == null || positions.topLong() + edgeFilter.getByteCount() >= maxFileBytes) {
+            if (nextEdge == null || writtenBytes + output.getLength() + edgeFilter.getByteCount() >= maxFileBytes) {
                 return finishFile();
             }
             nextEdge = encodeBlock(nextEdge);
@@ -87,20 +85,21 @@ final class RunWriter {
 
     /** Returns the edge after the block. */
     private @Nullable EdgeView encodeBlock(EdgeView firstEdge) {
-        firstKeys.add(firstEdge.sortKey);
+        long firstKey = firstEdge.sortKey;
         long minVersion = Long.MAX_VALUE;
+        long maxVersion = 0;
         EdgeView edge = firstEdge;
         while (edge != null && block.getByteCount() < limits.blockBytes()) {
             addSortKey(edge.sortKey);
             minVersion = Math.min(minVersion, edge.version);
+            maxVersion = Math.max(maxVersion, edge.getVersion(edge.laterCount));
             block.addEdge(edge);
             edge = input.get();
         }
         int start = output.getLength();
         block.finishBlock(output);
         appendChecksum(start);
-        positions.add(writtenBytes + output.getLength());
-        minVersions.add(minVersion);
+        index.addBlock(firstKey, output.getLength() - start, minVersion, maxVersion);
         return edge;
     }
 
@@ -121,26 +120,24 @@ final class RunWriter {
     }
 
     private RunFile finishFile() {
-        var filters = new RunFile.Filters(edgeFilter.build(memory), sourceFilter.build(memory));
         int start = output.getLength();
-        filters.sortKeys().encode(output);
-        filters.sourceHashes().encode(output);
+        edgeFilter.writeFilter(output);
+        sourceFilter.writeFilter(output);
         appendChecksum(start);
         writeOutput();
         long indexPosition = writtenBytes;
-        var index = new RunIndex(
+        index.writeIndex(
+                output,
                 new RunSummary(edgeCount, sourceCount, edgeSketch, sourceSketch),
                 block.createDictionary(),
-                firstKeys.toLongArray(),
-                lastKey,
-                positions.toLongArray(),
-                minVersions.toLongArray());
-        index.encode(output);
+                lastKey);
+        RunIndex writtenIndex = RunIndex.decode(
+                new ByteReader(output.getArray(), 0, output.getLength()), RunFile.FORMAT_VERSION, memory);
         appendChecksum(0);
         writeOutput();
         file.sync();
         var descriptor = new RunFile.Descriptor(RunFile.FORMAT_VERSION, name, indexPosition, writtenBytes);
-        return new RunFile(descriptor, file, index, filters, fileChecksums.build());
+        return new RunFile(descriptor, file, writtenIndex, fileChecksums.build());
     }
 
     private void appendChecksum(int start) {

@@ -6,21 +6,22 @@ import org.jspecify.annotations.Nullable;
 /** Reads one range of source hashes of an {@link EdgeSnapshot}. */
 final class SnapshotCursor implements EdgeCursor {
     private final EdgeSnapshot snapshot;
+    private final EdgeSource source;
     private final int minSourceHash;
     private final int maxSourceHash;
-    private final long maxVersion;
     private final int readAheadBytes;
     private final ByteWriter lastSource = new ByteWriter();
     private @Nullable MergeIterator edges;
     private EdgeView edge = new EdgeView();
+    private long firstVersion;
     private boolean isNewSource;
 
-    SnapshotCursor(EdgeSnapshot snapshot, int minSourceHash, int maxSourceHash, long maxVersion, int readAheadBytes) {
+    SnapshotCursor(EdgeSnapshot snapshot, EdgeSource source, int minSourceHash, int maxSourceHash, int readAheadBytes) {
         this.readAheadBytes = readAheadBytes;
         this.snapshot = snapshot;
         this.minSourceHash = minSourceHash;
         this.maxSourceHash = maxSourceHash;
-        this.maxVersion = maxVersion;
+        this.source = source;
     }
 
     @Override
@@ -28,12 +29,14 @@ final class SnapshotCursor implements EdgeCursor {
         snapshot.requireAvailable();
         try {
             if (edges == null) {
-                edges = snapshot.openIterator(minSourceHash, readAheadBytes);
+                edges = MergeIterator.openRuns(
+                        source.listRuns(), EdgeView.createLowerBound(minSourceHash), source.version(), readAheadBytes);
             }
             for (EdgeView next = edges.readNextEdge();
                     next != null && EdgeView.getSourceHash(next.sortKey) <= maxSourceHash;
                     next = edges.readNextEdge()) {
-                if (next.version <= maxVersion) {
+                firstVersion = next.isReverse() ? EdgeHistory.ABSENT : source.findFirstVersion(next);
+                if (firstVersion != EdgeHistory.ABSENT) {
                     viewEdge(next);
                     return true;
                 }
@@ -86,7 +89,7 @@ final class SnapshotCursor implements EdgeCursor {
 
     @Override
     public long getVersion() {
-        return edge.version;
+        return firstVersion;
     }
 
     private void viewEdge(EdgeView next) {

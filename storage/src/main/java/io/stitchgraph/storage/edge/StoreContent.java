@@ -4,13 +4,16 @@ import io.stitchgraph.platform.Directory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /**
  * The content of an edge store from one restore to the next: its readable edges, its stages, and the checkpoints and
@@ -20,6 +23,9 @@ final class StoreContent {
     // A checkpoint is needed once it pins the size of the runs divided by these, in replaced files.
     private static final int PINNED_DIVISOR = 16;
     private static final int PINNED_AT_REST_DIVISOR = 128;
+
+    /** A file's filters pass through the heap when it is written or they are loaded, so it has at most this fraction of it. */
+    private static final int HEAP_DIVISOR = 8;
 
     /** addedBytes has the {@link RunSet#getAddedBytes} of each set at the time of the request. */
     private record CheckpointRequest(Map<RunSet, Long> addedBytes, Directory directory, Runnable onDone) {}
@@ -37,35 +43,75 @@ final class StoreContent {
     /** Replaced files that a snapshot may still read. */
     private final List<RunFile> retiredFiles = new ArrayList<>();
 
+    private final Map<KeyFilter.Kind, FilterCache> filterCaches = new EnumMap<>(KeyFilter.Kind.class);
+
+    /** Workers read it too. It always has the marks for the entries that have been added. */
+    private volatile EdgeHistory history;
+
     private Set<RunFile> checkpointFiles = Set.of();
     private List<FileRun> readableRuns = List.of();
     private long runBytes;
+    private long indexBytes;
     private long pinnedBytes;
 
     /** Whether one of those files is from release 0.3.0. However small it is, only a checkpoint completes its migration. */
     private boolean hasPinnedLegacyFile;
 
-    private boolean isLoaded;
+    private volatile boolean isLoaded;
 
     StoreContent(StoreContext context, TaskScope scope, BooleanSupplier isCheckpointInTransfer) {
         this.context = context;
         this.scope = scope;
         this.isCheckpointInTransfer = isCheckpointInTransfer;
+        history = new EdgeHistory(VersionMarks.EMPTY, new RemovalIndex(context.partitioner));
+        for (KeyFilter.Kind kind : KeyFilter.Kind.values()) {
+            filterCaches.put(kind, new FilterCache(context, scope, kind, this::listFiles));
+        }
         mainSet = new RunSet(context, scope, this, /* isStage= */ false);
     }
 
     /** Takes ownership of the restored runs. No file is written before this call. */
     void loadRuns(Checkpoints.Content restored) {
+        history = new EdgeHistory(
+                history.marks().mergeWith(restored.history().marks()),
+                restored.history().removals());
         isLoaded = true;
         mainSet.addRuns(restored.runs());
         restored.runsByStageId().forEach((stageId, runs) -> openStage(stageId).addRuns(runs));
         checkpointFiles = Set.copyOf(restored.listFiles());
-        new RestoredFileReader(context, scope, this, restored.listFiles()).loadFilters(0);
+        new RestoredFileReader(context, scope, this, restored.listFiles()).verifyFiles();
         handleChange(List.of());
     }
 
     boolean isLoaded() {
         return isLoaded;
+    }
+
+    EdgeHistory getHistory() {
+        return history;
+    }
+
+    void updateMarks(UnaryOperator<VersionMarks> update) {
+        history = new EdgeHistory(update.apply(history.marks()), history.removals());
+    }
+
+    void addRemoval(Removal removal) {
+        history = new EdgeHistory(
+                history.marks().withRemoval(removal.version()),
+                history.removals().withRemovals(List.of(removal)));
+    }
+
+    /** Applies the store's {@link MergeRule} to entry. Thread-safe. */
+    void compactVersions(EdgeView entry) {
+        if (context.mergeRule == MergeRule.LOWEST_VERSION) {
+            entry.laterCount = 0;
+        } else if (entry.laterCount > 0 && isLoaded) {
+            history.compactVersions(entry);
+        }
+    }
+
+    void requestFilters(KeyFilter.Kind kind) {
+        Objects.requireNonNull(filterCaches.get(kind)).requestFilters();
     }
 
     /** Returns the runs of all edges that are not staged. */
@@ -101,6 +147,11 @@ final class StoreContent {
         return runBytes;
     }
 
+    /** Returns the memory of the block indexes and the removals. */
+    long getMemoryBytes() {
+        return indexBytes + history.removals().getMemoryBytes();
+    }
+
     /** Returns the size of the replaced files that the last checkpoint or a snapshot keeps on the disk. */
     long getPinnedBytes() {
         return pinnedBytes
@@ -111,7 +162,7 @@ final class StoreContent {
     }
 
     long getMaxFileBytes() {
-        return context.mergePolicy.getMaxFileBytes(runBytes);
+        return Math.min(context.mergePolicy.getMaxFileBytes(runBytes), context.memory.getMaxHeapBytes() / HEAP_DIVISOR);
     }
 
     boolean needsCheckpoint() {
@@ -132,12 +183,12 @@ final class StoreContent {
         return !snapshots.isEmpty() || isCheckpointInTransfer.getAsBoolean();
     }
 
-    void addEdges(long version, byte[] array, int offset, int length) {
-        mainSet.addEdges(version, array, offset, length);
+    void addEdges(long version, byte[] array, int offset, int length, boolean isSearched) {
+        mainSet.addEdges(version, array, offset, length, isSearched);
     }
 
     void addStagedEdges(long stageId, byte[] array, int offset, int length) {
-        openStage(stageId).addEdges(0, array, offset, length);
+        openStage(stageId).addEdges(0, array, offset, length, /* isSearched= */ false);
     }
 
     List<Long> listStages() {
@@ -145,6 +196,7 @@ final class StoreContent {
     }
 
     void commitStage(long stageId, long version) {
+        updateMarks(marks -> marks.withLoad(version));
         RunSet stage = setsByStageId.remove(stageId);
         if (stage != null) {
             stage.commitEdges(version);
@@ -161,26 +213,23 @@ final class StoreContent {
         }
     }
 
-    EdgeQuery createQuery(long version, EdgeView start, int limit) {
-        return new EdgeQuery(context, listReadableChunks(), readableRuns, version, start, limit);
+    EdgeSource createSource(long version) {
+        return new EdgeSource(listReadableChunks(), readableRuns, history, version, context.partitioner);
     }
 
-    EdgeQuery createStageQuery(long stageId, EdgeView start, int limit) {
+    /** No removal applies to the version 0 of staged edges. */
+    EdgeSource createStageSource(long stageId) {
         RunSet stage = setsByStageId.get(stageId);
         return stage == null
-                ? new EdgeQuery(context, List.of(), List.of(), 0, start, limit)
-                : new EdgeQuery(context, stage.listChunks(), stage.listRuns(), 0, start, limit);
+                ? new EdgeSource(List.of(), List.of(), history, 0, context.partitioner)
+                : new EdgeSource(stage.listChunks(), stage.listRuns(), history, 0, context.partitioner);
     }
 
-    EdgeSnapshot openSnapshot(long version) {
-        return openSnapshot(listReadableChunks(), readableRuns, version);
-    }
-
-    EdgeSnapshot openStageSnapshot(long stageId) {
-        RunSet stage = setsByStageId.get(stageId);
-        return stage == null
-                ? openSnapshot(List.of(), List.of(), 0)
-                : openSnapshot(stage.listChunks(), stage.listRuns(), 0);
+    EdgeSnapshot openSnapshot(EdgeSource source) {
+        var snapshot = new EdgeSnapshot(context, scope, this, source);
+        snapshots.add(snapshot);
+        handleChange(List.of());
+        return snapshot;
     }
 
     void releaseSnapshot(EdgeSnapshot snapshot) {
@@ -218,7 +267,11 @@ final class StoreContent {
         List<FileRun> runs = mainSet.listRuns();
         committedSets.forEach(set -> runs.addAll(set.listRuns()));
         readableRuns = List.copyOf(runs);
-        runBytes = listFiles().stream().mapToLong(RunFile::getFileBytes).sum();
+        List<RunFile> files = listFiles();
+        runBytes = files.stream().mapToLong(RunFile::getFileBytes).sum();
+        indexBytes =
+                files.stream().mapToLong(file -> file.index.blocks().byteSize()).sum();
+        filterCaches.values().forEach(cache -> cache.handleChange(replacedFiles));
         retireFiles(replacedFiles);
         while (!checkpointRequests.isEmpty()
                 && listSets().stream().allMatch(set -> set.getFlushedBytes() >= getFlushLimit(set))) {
@@ -231,6 +284,7 @@ final class StoreContent {
     void closeFiles() {
         scope.cancelTasks();
         listSets().forEach(RunSet::stopWork);
+        filterCaches.values().forEach(FilterCache::dropFilters);
         List<RunFile> openFiles = new ArrayList<>(listFiles());
         openFiles.addAll(retiredFiles);
         context.runAfterPendingTasks(() -> openFiles.forEach(RunFile::closeFile));
@@ -256,13 +310,6 @@ final class StoreContent {
         return sets;
     }
 
-    private EdgeSnapshot openSnapshot(List<Chunk.View> chunks, List<FileRun> runs, long version) {
-        var snapshot = new EdgeSnapshot(context, scope, this, chunks, runs, version);
-        snapshots.add(snapshot);
-        handleChange(List.of());
-        return snapshot;
-    }
-
     private void retireFiles(List<RunFile> replacedFiles) {
         pinnedBytes += replacedFiles.stream()
                 .filter(checkpointFiles::contains)
@@ -286,7 +333,7 @@ final class StoreContent {
     private void linkCheckpoint(CheckpointRequest request) {
         SortedMap<Long, List<FileRun>> runsByStageId = new TreeMap<>();
         setsByStageId.forEach((stageId, set) -> runsByStageId.put(stageId, set.listRuns()));
-        var checkpoint = new Checkpoints.Content(readableRuns, runsByStageId);
+        var checkpoint = new Checkpoints.Content(readableRuns, runsByStageId, history);
         checkpointFiles = Set.copyOf(checkpoint.listFiles());
         pinnedBytes = 0;
         hasPinnedLegacyFile = false;

@@ -1,6 +1,7 @@
 package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.CacheBudget;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.platform.EventLoop;
@@ -21,8 +22,12 @@ final class StoreContext {
     final StoreLimits limits;
     final DiskBudget diskBudget;
     final MergeBudget mergeBudget;
+    final CacheBudget cacheBudget;
+    final MergeRule mergeRule;
     final MergePolicy mergePolicy;
     final Executor readWorker;
+    /** Searches repeats, which must not wait for reads. */
+    final Executor repeatWorker;
     /** Foreground, because reads must sort whatever this worker has not sorted yet. */
     final Executor sortWorker;
     /** Writes chunks and checkpoints. */
@@ -37,18 +42,22 @@ final class StoreContext {
             Platform platform,
             Directory workDirectory,
             String manifestName,
+            MergeRule mergeRule,
             Partitioner partitioner,
             StoreLimits limits) {
         this.loop = platform.loop();
         this.workDirectory = workDirectory;
         this.manifestName = manifestName;
         this.partitioner = partitioner;
+        this.mergeRule = mergeRule;
         this.limits = limits;
         memory = platform.memory();
         diskBudget = platform.diskBudget();
         mergeBudget = diskBudget.getMergeBudget();
+        cacheBudget = platform.cacheBudget();
         mergePolicy = new MergePolicy(limits, /* isStage= */ false);
         readWorker = loop.createWorker(WorkerKind.FOREGROUND);
+        repeatWorker = loop.createWorker(WorkerKind.FOREGROUND);
         sortWorker = loop.createWorker(WorkerKind.FOREGROUND);
         flushWorker = loop.createWorker(WorkerKind.BACKGROUND);
         mergeWorker = loop.createWorker(WorkerKind.BACKGROUND);
@@ -73,6 +82,7 @@ final class StoreContext {
     void runAfterPendingTasks(Runnable task) {
         Runnable submitTask = () -> mergeWorker.execute(task);
         Runnable awaitFlushWorker = () -> flushWorker.execute(() -> loop.execute(submitTask));
-        readWorker.execute(() -> loop.execute(awaitFlushWorker));
+        Runnable awaitRepeatWorker = () -> repeatWorker.execute(() -> loop.execute(awaitFlushWorker));
+        readWorker.execute(() -> loop.execute(awaitRepeatWorker));
     }
 }

@@ -4,7 +4,6 @@ import static io.stitchgraph.storage.edge.StoreFixture.PARTITIONER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.Edge;
-import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.ArrayList;
@@ -23,21 +22,25 @@ class BlockCodecTest {
         var random = new Random(seed);
         var writer = new BlockWriter();
         var output = new ByteWriter();
-        List<List<VersionedEdge>> blocks = new ArrayList<>();
+        List<List<byte[]>> blocks = new ArrayList<>();
         for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
-            List<VersionedEdge> edges = new ArrayList<>();
+            List<byte[]> edges = new ArrayList<>();
             Edge edge = null;
             for (int count = 1 + random.nextInt(200); count > 0; count--) {
                 if (edge == null || random.nextInt(10) > 0) {
                     byte[] source = edge == null || random.nextBoolean() ? drawKey(random) : edge.source();
                     edge = new Edge(source, drawKey(random), drawKey(random));
                 }
-                edges.add(new VersionedEdge(edge, random.nextLong() >>> (1 + random.nextInt(63))));
                 var record = new ByteWriter();
                 edge.encode(record);
                 var view = new EdgeView();
                 view.parseRecord(new ByteReader(record.toByteArray()));
-                view.version = edges.getLast().version();
+                view.updateSortKey(PARTITIONER);
+                view.version = drawVersion(random);
+                for (int laterCount = blockIndex % 2 * random.nextInt(4); laterCount > 0; laterCount--) {
+                    view.addVersion(drawVersion(random));
+                }
+                edges.add(encodeEntry(view));
                 writer.addEdge(view);
             }
             writer.finishBlock(output);
@@ -50,19 +53,23 @@ class BlockCodecTest {
                 new PackedBlockReader(BlockDictionary.decode(new ByteReader(dictionary.toByteArray())), PARTITIONER);
         var input = new ByteReader(output.writeLong(-1).toByteArray());
         var view = new EdgeView();
-        for (List<VersionedEdge> edges : blocks) {
+        for (List<byte[]> edges : blocks) {
             assertThat(reader.loadBlock(input)).isEqualTo(edges.size());
             for (int count = 0; count < 3 * edges.size(); count++) {
                 int index = count < edges.size() ? count : random.nextInt(edges.size());
                 reader.readEdge(index, view);
-                assertThat(encodeEdge(view.copyEdge())).isEqualTo(encodeEdge(edges.get(index)));
+                assertThat(encodeEntry(view)).isEqualTo(edges.get(index));
             }
         }
     }
 
-    private static byte[] encodeEdge(VersionedEdge edge) {
+    private static long drawVersion(Random random) {
+        return random.nextLong() >>> (1 + random.nextInt(63));
+    }
+
+    private static byte[] encodeEntry(EdgeView entry) {
         var writer = new ByteWriter();
-        edge.encode(writer);
+        entry.writeEntry(writer);
         return writer.toByteArray();
     }
 

@@ -36,6 +36,7 @@ class EdgeProbeTest {
                 .toList();
         fixture.addEdges(7, hubEdges.subList(0, 5 * EDGE_COUNT));
         fixture.writeCheckpoint("checkpoint");
+        fixture.runFor(Duration.ofSeconds(1));
 
         assertThat(readProbes(hubEdges.subList(5 * EDGE_COUNT, 6 * EDGE_COUNT)))
                 .hasSizeLessThan(EDGE_COUNT / 100)
@@ -46,6 +47,8 @@ class EdgeProbeTest {
     }
 
     private void checkProbes(List<TextEdge> stored) {
+        createProbe(stored.getFirst().toEdge());
+        fixture.runFor(Duration.ofSeconds(1));
         assertThat(readProbes(stored)).hasSize(EDGE_COUNT).allMatch(probe -> probe.getVersion() == 7);
         assertThat(readProbes(createEdges("other")))
                 .as("the absent edges that the filter accepts")

@@ -11,6 +11,7 @@ import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.storage.edge.StoreFixture.Row;
 import io.stitchgraph.testkit.DiskEditor;
+import io.stitchgraph.testkit.HeapMemory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -81,7 +82,7 @@ class RunRepairerTest {
         long countStoredEdges() {
             long edgeCount = 0;
             for (RunManifest.RunEntry entry : listRuns()) {
-                try (PartialRun run = PartialRun.openFiles(openCheckpoint(), entry.files())) {
+                try (PartialRun run = PartialRun.openFiles(openCheckpoint(), entry.files(), new HeapMemory())) {
                     edgeCount += run.files().stream()
                             .mapToLong(file -> file.index.summary().edgeCount())
                             .sum();

@@ -8,6 +8,7 @@ import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CacheBudget;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.MergeBudget;
 import io.stitchgraph.platform.Platform;
@@ -32,9 +33,11 @@ final class StoreFixture {
     final SimulatedServer server;
     final List<String> corruptionReports = new ArrayList<>();
     private final StoreLimits limits;
+    private final Partitioner partitioner;
     EdgeStore store;
     Directory root;
     MergeBudget mergeBudget;
+    CacheBudget cacheBudget;
     String lastCheckpointName;
     long peakDiskBytes;
     private int checkpointCount;
@@ -59,7 +62,12 @@ final class StoreFixture {
 
     /** Starts with an empty store. */
     StoreFixture(long seed, StoreLimits limits) {
+        this(seed, limits, PARTITIONER);
+    }
+
+    StoreFixture(long seed, StoreLimits limits, Partitioner partitioner) {
         this.limits = limits;
+        this.partitioner = partitioner;
         cluster = new SimulatedCluster(seed);
         server = cluster.getServer(0);
         startServer();
@@ -70,8 +78,15 @@ final class StoreFixture {
         Platform platform = server.start();
         root = platform.dataDirectory();
         mergeBudget = platform.diskBudget().getMergeBudget();
+        cacheBudget = platform.cacheBudget();
         store = new EdgeStore(
-                new StoreContext(platform, root.openDirectory("work"), Checkpoints.MANIFEST_NAME, PARTITIONER, limits),
+                new StoreContext(
+                        platform,
+                        root.openDirectory("work"),
+                        Checkpoints.MANIFEST_NAME,
+                        MergeRule.REMOVABLE,
+                        partitioner,
+                        limits),
                 corruptionReports::add);
     }
 
@@ -129,6 +144,59 @@ final class StoreFixture {
     void addEdges(long version, List<TextEdge> edges) {
         byte[] array = encodeEdges(edges);
         store.addEdges(version, array, Integer.BYTES, array.length - 2 * Integer.BYTES);
+    }
+
+    /** Returns a batch with both entries of each edge. */
+    static byte[] createBatch(long version, List<TextEdge> edges) {
+        var writer = new EdgeBatch.Writer();
+        routeEdges(version, edges, writer);
+        return writer.toByteArray();
+    }
+
+    static void routeEdges(long version, List<TextEdge> edges, EdgeBatch.Writer writer) {
+        byte[] array = encodeEdges(edges);
+        EdgeBatch.routeEdges(version, array, Integer.BYTES, array.length - 2 * Integer.BYTES, PARTITIONER, _ -> writer);
+    }
+
+    void addBatch(byte[] batch) {
+        store.addBatch(batch, 0, batch.length);
+    }
+
+    byte[] dropRepeats(byte[] batch) {
+        return awaitResult(callback -> store.dropRepeats(batch, 0, batch.length, callback));
+    }
+
+    /** Stages both entries of each edge. */
+    void stageEntries(long stageId, List<TextEdge> edges) {
+        byte[] batch = createBatch(0, edges);
+        EdgeBatch.readBatch(
+                batch,
+                0,
+                batch.length,
+                (_, array, offset, length) -> store.addStagedEdges(stageId, array, offset, length));
+    }
+
+    List<Row> listNeighbors(String key, long version, int limit) {
+        List<Row> rows = new ArrayList<>();
+        for (byte[] nextPosition = START; nextPosition != null; ) {
+            byte[] position = nextPosition;
+            Slice<VersionedEdge> slice = awaitResult(
+                    callback -> store.readNeighbors(key.getBytes(UTF_8), version, position, limit, callback));
+            assertThat(slice.items().size()).isLessThanOrEqualTo(limit);
+            slice.items().forEach(edge -> rows.add(Row.of(edge)));
+            nextPosition = slice.nextPosition();
+        }
+        return rows;
+    }
+
+    List<Neighborhood> readNeighborhoods(List<String> keys, long version, int maxDegree, int maxEdgeCount) {
+        List<byte[]> encodedKeys = keys.stream().map(key -> key.getBytes(UTF_8)).toList();
+        return awaitResult(
+                callback -> store.readNeighborhoods(encodedKeys, version, maxDegree, maxEdgeCount, callback));
+    }
+
+    Long countEdges(String key, long version) {
+        return awaitResult(callback -> store.countEdges(key.getBytes(UTF_8), version, callback));
     }
 
     void addStagedEdges(long stageId, List<TextEdge> edges) {

@@ -20,6 +20,7 @@ import io.stitchgraph.protocol.shard.stage.ChunkStore;
 import io.stitchgraph.protocol.shard.stage.ShardStages;
 import io.stitchgraph.replication.StateMachine;
 import io.stitchgraph.storage.edge.EdgeStore;
+import io.stitchgraph.storage.edge.MergeRule;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
@@ -107,6 +108,7 @@ public final class ShardLog {
                 platform,
                 scratchDirectory.openScratchDirectory("bans"),
                 BAN_MANIFEST_FILE,
+                MergeRule.LOWEST_VERSION,
                 context.partitioner(),
                 context.settings().checkpointBytes(),
                 onDamage);

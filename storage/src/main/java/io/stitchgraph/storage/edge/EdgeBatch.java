@@ -1,0 +1,151 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * The format in which edges travel to the stores of their two nodes.
+ *
+ * <pre>
+ * batch  = (group | marker)*
+ * group  = version:varint length:varint record+      records of {@link Edge#encode}, length bytes in all
+ * marker = version:varint 0:varint kind:byte
+ * </pre>
+ *
+ * A record is a <em>forward entry</em>, for the shard of the edge's source, or a <em>reverse entry</em>, for that of its
+ * target. Groups may have any order and may repeat entries, and two batches concatenate to a batch. Before its first
+ * group of a version, a batch must mark the last removal and the last period start up to that version, if there are any.
+ */
+public final class EdgeBatch {
+    private static final int REMOVAL_MARKER = 0;
+    private static final int PERIOD_MARKER = 1;
+
+    private EdgeBatch() {}
+
+    /** Receives the parts of a batch in order. */
+    interface Visitor {
+        void addEdges(long version, byte[] array, int offset, int length);
+
+        default void markRemoval(long version) {}
+
+        default void markPeriod(long version) {}
+    }
+
+    /** Builds one batch. */
+    public static final class Writer implements Visitor {
+        private final ByteWriter output = new ByteWriter();
+        /** The records of the last group, whose length is not known yet. */
+        private final ByteWriter records = new ByteWriter();
+
+        private long recordVersion;
+
+        /** Adds the records in a range of array as they are. */
+        @Override
+        public void addEdges(long version, byte[] array, int offset, int length) {
+            openGroup(version).writeRaw(array, offset, length);
+        }
+
+        @Override
+        public void markRemoval(long version) {
+            writeMarker(version, REMOVAL_MARKER);
+        }
+
+        @Override
+        public void markPeriod(long version) {
+            writeMarker(version, PERIOD_MARKER);
+        }
+
+        /** Returns the size of the batch, without the header of its last group. */
+        public int getLength() {
+            return output.getLength() + records.getLength();
+        }
+
+        public byte[] toByteArray() {
+            finishGroup();
+            return output.toByteArray();
+        }
+
+        /** Starts an empty batch in the same buffers. */
+        public void reset() {
+            output.truncate(0);
+            records.truncate(0);
+        }
+
+        /** Returns the writer for the records of version. */
+        ByteWriter openGroup(long version) {
+            if (version != recordVersion) {
+                finishGroup();
+                recordVersion = version;
+            }
+            return records;
+        }
+
+        private void writeMarker(long version, int kind) {
+            finishGroup();
+            output.writeVarint(version).writeVarint(0).writeByte(kind);
+        }
+
+        private void finishGroup() {
+            if (records.getLength() > 0) {
+                output.writeVarint(recordVersion).writeBytes(records.getArray(), 0, records.getLength());
+                records.truncate(0);
+            }
+        }
+    }
+
+    /**
+     * Writes each of the {@link Edge#encode} records in a range of array to the batch of its source's shard, and its
+     * reverse entry to that of its target's shard. A self loop has no reverse entry.
+     */
+    public static void routeEdges(
+            long version,
+            byte[] array,
+            int offset,
+            int length,
+            Partitioner partitioner,
+            IntFunction<Writer> writerOfShard) {
+        var edge = new EdgeView();
+        for (var reader = new ByteReader(array, offset, length); reader.hasRemaining(); ) {
+            int start = reader.getPosition();
+            edge.parseRecord(reader);
+            int sourceShardId = partitioner.getShard(partitioner.hashKey(array, edge.sourceOffset, edge.sourceLength));
+            writerOfShard.apply(sourceShardId).addEdges(version, array, start, reader.getPosition() - start);
+            if (!edge.isSelfLoop()) {
+                int targetShardId =
+                        partitioner.getShard(partitioner.hashKey(array, edge.targetOffset, edge.targetLength));
+                edge.writeReverseRecord(writerOfShard.apply(targetShardId).openGroup(version));
+            }
+        }
+    }
+
+    /** Passes the forward entries of the batch in a range of array to consumer. */
+    public static void forEachEdge(byte[] array, int offset, int length, Consumer<VersionedEdge> consumer) {
+        var edge = new EdgeView();
+        readBatch(array, offset, length, (version, _, groupOffset, groupLength) -> {
+            for (var reader = new ByteReader(array, groupOffset, groupLength); reader.hasRemaining(); ) {
+                edge.parseRecord(reader);
+                if (!edge.isReverse()) {
+                    consumer.accept(new VersionedEdge(edge.copyEdge(), version));
+                }
+            }
+        });
+    }
+
+    static void readBatch(byte[] array, int offset, int length, Visitor visitor) {
+        for (var reader = new ByteReader(array, offset, length); reader.hasRemaining(); ) {
+            long version = reader.readVarint();
+            int groupLength = reader.readLength();
+            if (groupLength > 0) {
+                visitor.addEdges(version, array, reader.skipBytes(groupLength), groupLength);
+            } else if (reader.readVarintBelow(PERIOD_MARKER + 1) == REMOVAL_MARKER) {
+                visitor.markRemoval(version);
+            } else {
+                visitor.markPeriod(version);
+            }
+        }
+    }
+}

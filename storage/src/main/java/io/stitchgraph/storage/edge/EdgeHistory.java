@@ -1,0 +1,139 @@
+package io.stitchgraph.storage.edge;
+
+import java.util.List;
+
+/**
+ * Gives the versions of an entry their meaning. An edge is present from a write until a removal matches it, so
+ * its presence and its first version follow from its versions and the removals. Immutable.
+ *
+ * <p>A version is <em>redundant</em> if dropping it changes no read at any version, whichever further versions other runs
+ * hold and whichever removals follow. A <em>write</em> here is a version that is not a load's, and so cannot be undone.
+ * A version is redundant if an earlier write keeps the edge present at least until
+ *
+ * <ul>
+ *   <li>that version, in the same period, or
+ *   <li>a later write.
+ * </ul>
+ *
+ * So any subset of the runs can be merged, and a removal costs space only for the edges that it may match.
+ */
+record EdgeHistory(VersionMarks marks, RemovalIndex removals) {
+    static final long ABSENT = -1;
+
+    /** Returns the first version since the edge of entry was last absent, or {@link #ABSENT} if readVersion lacks it. */
+    long findFirstVersion(EdgeView entry, long readVersion) {
+        int start = 0;
+        if (entry.version < removals.getLastVersion()) {
+            start = countVersionsBefore(entry, 0, removals.findLastListing(entry, readVersion));
+            List<RemovalIndex.VersionRule> rules = removals.listVersionRules();
+            for (int index = 0; index < rules.size() && rules.get(index).version() <= readVersion; index++) {
+                int end = countVersionsBefore(entry, start, rules.get(index).version());
+                if (start < end && isMatch(rules.get(index), entry, start, end)) {
+                    start = end;
+                }
+            }
+        }
+        return start <= entry.laterCount && entry.getVersion(start) <= readVersion ? entry.getVersion(start) : ABSENT;
+    }
+
+    /** Returns whether adding version to storedEntry would be redundant. */
+    boolean isRepeat(EdgeView storedEntry, long version) {
+        for (int index = storedEntry.laterCount; index >= 0; index--) {
+            long storedVersion = storedEntry.getVersion(index);
+            if (storedVersion == version) {
+                return true;
+            }
+            if (storedVersion < version && !marks.isLoad(storedVersion)) {
+                return marks.findPeriodVersion(version) <= storedVersion
+                        && staysPresent(storedEntry, storedVersion, version);
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Drops the redundant versions of entry. A write that only renews the edge for an expiry becomes the start of its
+     * period, which a block stores once for all of its entries.
+     */
+    void compactVersions(EdgeView entry) {
+        long lastWrite = marks.isLoad(entry.version) ? ABSENT : entry.version;
+        int keptCount = 0;
+        for (int index = 0; index < entry.laterCount; index++) {
+            long version = entry.laterVersions[index];
+            boolean isWrite = !marks.isLoad(version);
+            if (lastWrite != ABSENT && staysPresent(entry, lastWrite, version)) {
+                long periodVersion = marks.findPeriodVersion(version);
+                long nextWrite = findNextWrite(entry, index + 1);
+                if (periodVersion <= lastWrite || (nextWrite != ABSENT && staysPresent(entry, lastWrite, nextWrite))) {
+                    continue;
+                }
+                // The order must stay ascending after a load in the same period.
+                if (isWrite && (keptCount == 0 || entry.laterVersions[keptCount - 1] < periodVersion)) {
+                    version = periodVersion;
+                }
+            }
+            entry.laterVersions[keptCount++] = version;
+            lastWrite = isWrite ? version : lastWrite;
+        }
+        entry.laterCount = keptCount;
+    }
+
+    /** Returns whether the write at writeVersion alone proves that no removal up to endVersion matches entry's edge. */
+    private boolean staysPresent(EdgeView entry, long writeVersion, long endVersion) {
+        if (writeVersion >= marks.lastRemovalVersion()) {
+            return true;
+        }
+        boolean mayLackRules =
+                removals.getLastVersion() < marks.lastRemovalVersion() && endVersion > removals.getLastVersion();
+        if (mayLackRules || removals.findLastListing(entry, endVersion) > writeVersion) {
+            return false;
+        }
+        for (RemovalIndex.VersionRule rule : removals.listVersionRules()) {
+            if (rule.version() > writeVersion && rule.version() <= endVersion && mayMatch(rule.rule(), writeVersion)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Another run may have an earlier version of the edge, so its first version is only known not to exceed writeVersion. */
+    private static boolean mayMatch(RemovalRule rule, long writeVersion) {
+        return switch (rule) {
+            case RemovalRule.VersionRange range -> writeVersion >= range.fromVersion();
+            case RemovalRule.Expiry expiry -> writeVersion < expiry.periodVersion();
+            default -> false;
+        };
+    }
+
+    /** The versions of entry from index start to before end are those since its edge was last absent. */
+    private boolean isMatch(RemovalIndex.VersionRule rule, EdgeView entry, int start, int end) {
+        if (rule.rule() instanceof RemovalRule.VersionRange(long fromVersion, long toVersion)) {
+            return entry.getVersion(start) >= fromVersion && entry.getVersion(start) <= toVersion;
+        }
+        int last = end - 1;
+        while (last >= start && removals.isUndone(entry.getVersion(last), rule.version())) {
+            last--;
+        }
+        return last < start
+                || (rule.rule() instanceof RemovalRule.Expiry(long periodVersion)
+                        && entry.getVersion(last) < periodVersion);
+    }
+
+    private long findNextWrite(EdgeView entry, int startIndex) {
+        for (int index = startIndex; index < entry.laterCount; index++) {
+            if (!marks.isLoad(entry.laterVersions[index])) {
+                return entry.laterVersions[index];
+            }
+        }
+        return ABSENT;
+    }
+
+    /** Returns at least minCount. */
+    private static int countVersionsBefore(EdgeView entry, int minCount, long version) {
+        int count = minCount;
+        while (count <= entry.laterCount && entry.getVersion(count) < version) {
+            count++;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,24 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.core.Partitioner;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What one read sees: the chunks and run files of one moment, which it must use in the worker task that was submitted at
+ * that moment, or pin.
+ */
+record EdgeSource(
+        List<Chunk.View> chunks, List<FileRun> files, EdgeHistory history, long version, Partitioner partitioner) {
+    /** Sorts the chunks that are not sorted yet. */
+    List<Run> listRuns() {
+        List<Run> runs = new ArrayList<>(files);
+        chunks.forEach(chunk -> runs.add(chunk.sortEdges(partitioner)));
+        return runs;
+    }
+
+    /** Returns the first version of entry's edge, or {@link EdgeHistory#ABSENT}. */
+    long findFirstVersion(EdgeView entry) {
+        return history.findFirstVersion(entry, version);
+    }
+}

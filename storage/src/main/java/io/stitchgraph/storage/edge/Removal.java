@@ -1,0 +1,16 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
+
+/** All rules that take effect in version, in which no edge is written. */
+public record Removal(long version, List<RemovalRule> rules) {
+    public static Removal decode(ByteReader reader) {
+        return new Removal(reader.readVarint(), reader.readList(RemovalRule::decode));
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeVarint(version).writeList(rules, RemovalRule::encode);
+    }
+}

@@ -1,0 +1,157 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A store's removals, indexed by what they match. Immutable. */
+final class RemovalIndex {
+    /** An estimate of the heap for one listed key or entry, besides twice its bytes. */
+    private static final int LISTING_OVERHEAD_BYTES = 192;
+
+    /** A rule that selects edges by their versions, and the version of its removal. */
+    record VersionRule(long version, RemovalRule rule) {}
+
+    /** Each list has the removals that name something with one hash, newest first. */
+    private record NodeListing(
+            byte[] key, long version, @Nullable NodeListing next) {}
+
+    private record EntryListing(
+            EdgeView entry, long version, @Nullable EntryListing next) {}
+
+    private final Partitioner partitioner;
+    private final List<Removal> removals;
+    private final List<VersionRule> versionRules;
+    private final Long2LongOpenHashMap undoVersionsByLoad;
+    private final Long2ObjectOpenHashMap<@Nullable NodeListing> nodesByHash;
+    private final Long2ObjectOpenHashMap<@Nullable EntryListing> entriesBySortKey;
+    private long lastVersion;
+    private long memoryBytes;
+
+    RemovalIndex(Partitioner partitioner) {
+        this.partitioner = partitioner;
+        removals = new ArrayList<>();
+        versionRules = new ArrayList<>();
+        undoVersionsByLoad = new Long2LongOpenHashMap();
+        nodesByHash = new Long2ObjectOpenHashMap<>(0);
+        entriesBySortKey = new Long2ObjectOpenHashMap<>(0);
+    }
+
+    private RemovalIndex(RemovalIndex original) {
+        partitioner = original.partitioner;
+        removals = new ArrayList<>(original.removals);
+        versionRules = new ArrayList<>(original.versionRules);
+        undoVersionsByLoad = original.undoVersionsByLoad.clone();
+        nodesByHash = original.nodesByHash.clone();
+        entriesBySortKey = original.entriesBySortKey.clone();
+        lastVersion = original.lastVersion;
+        memoryBytes = original.memoryBytes;
+    }
+
+    /** Returns an index that also has those of newRemovals, which must be ascending, that follow {@link #getLastVersion}. */
+    RemovalIndex withRemovals(List<Removal> newRemovals) {
+        var index = new RemovalIndex(this);
+        for (Removal removal : newRemovals) {
+            if (removal.version() > index.lastVersion) {
+                index.lastVersion = removal.version();
+                index.removals.add(removal);
+                removal.rules().forEach(index::addRule);
+            }
+        }
+        return index;
+    }
+
+    /** The list must not be modified. */
+    List<Removal> listRemovals() {
+        return removals;
+    }
+
+    /** Returns the rules that list neither edges nor nodes, in version order. The list must not be modified. */
+    List<VersionRule> listVersionRules() {
+        return versionRules;
+    }
+
+    /** Returns the version of the last removal, or 0. */
+    long getLastVersion() {
+        return lastVersion;
+    }
+
+    long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    /** Returns whether a removal up to maxVersion undoes a load with loadVersion. */
+    boolean isUndone(long loadVersion, long maxVersion) {
+        return undoVersionsByLoad.getOrDefault(loadVersion, Long.MAX_VALUE) <= maxVersion;
+    }
+
+    /** Returns the version of the last removal up to maxVersion that lists entry's edge or one of its nodes, or 0. */
+    long findLastListing(EdgeView entry, long maxVersion) {
+        long nodeVersion = Math.max(
+                findLastListing(entry.array, entry.sourceOffset, entry.sourceLength, maxVersion),
+                findLastListing(entry.array, entry.targetOffset, entry.targetLength, maxVersion));
+        for (EntryListing listing = entriesBySortKey.get(entry.sortKey); listing != null; listing = listing.next()) {
+            if (listing.version() <= maxVersion && listing.entry().compareEdge(entry) == 0) {
+                return Math.max(nodeVersion, listing.version());
+            }
+        }
+        return nodeVersion;
+    }
+
+    /** Returns the version of the last removal up to maxVersion that lists the node with this key, or 0. */
+    long findLastListing(byte[] array, int offset, int length, long maxVersion) {
+        NodeListing listing =
+                nodesByHash.isEmpty() ? null : nodesByHash.get(partitioner.hashKey(array, offset, length));
+        for (; listing != null; listing = listing.next()) {
+            if (listing.version() <= maxVersion
+                    && Arrays.equals(listing.key(), 0, listing.key().length, array, offset, offset + length)) {
+                return listing.version();
+            }
+        }
+        return 0;
+    }
+
+    private void addRule(RemovalRule rule) {
+        switch (rule) {
+            case RemovalRule.Edges(List<Edge> edges) -> edges.forEach(this::addEdge);
+            case RemovalRule.Nodes(List<byte[]> keys) -> keys.forEach(this::addNode);
+            case RemovalRule.Load(long loadVersion) -> {
+                undoVersionsByLoad.putIfAbsent(loadVersion, lastVersion);
+                versionRules.add(new VersionRule(lastVersion, rule));
+            }
+            case RemovalRule.VersionRange _, RemovalRule.Expiry _ ->
+                versionRules.add(new VersionRule(lastVersion, rule));
+        }
+    }
+
+    private void addNode(byte[] key) {
+        long hash = partitioner.hashKey(key);
+        nodesByHash.put(hash, new NodeListing(key, lastVersion, nodesByHash.get(hash)));
+        memoryBytes += LISTING_OVERHEAD_BYTES + 2L * key.length;
+    }
+
+    private void addEdge(Edge edge) {
+        var record = new ByteWriter();
+        edge.encode(record);
+        EdgeView forwardEntry = addEntry(record.toByteArray());
+        record.truncate(0);
+        forwardEntry.writeReverseRecord(record);
+        addEntry(record.toByteArray());
+    }
+
+    private EdgeView addEntry(byte[] record) {
+        var entry = new EdgeView();
+        entry.parseRecord(new ByteReader(record));
+        entry.updateSortKey(partitioner);
+        entriesBySortKey.put(entry.sortKey, new EntryListing(entry, lastVersion, entriesBySortKey.get(entry.sortKey)));
+        memoryBytes += LISTING_OVERHEAD_BYTES + 2L * record.length;
+        return entry;
+    }
+}

@@ -1,0 +1,49 @@
+package io.stitchgraph.storage.edge;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the entries of one source hash after another, in those runs that can have any. Used by one worker task. */
+final class SourceSeeker {
+    private final EdgeSource source;
+    private final List<Run> runs;
+    private final @Nullable RunCursor[] cursors;
+
+    SourceSeeker(EdgeSource source) {
+        this.source = source;
+        runs = source.listRuns();
+        cursors = new RunCursor[runs.size()];
+    }
+
+    /** Returns the entries from bound on, of which only those of keys are complete. keys all have bound's source hash. */
+    MergeIterator openEntries(EdgeView bound, List<byte[]> keys) {
+        int sourceHash = EdgeView.getSourceHash(bound.sortKey);
+        // Nothing from before a node's removal counts, so the blocks of a removed hub are not read.
+        long minVersion = Long.MAX_VALUE;
+        for (byte[] key : keys) {
+            minVersion = Math.min(
+                    minVersion, source.history().removals().findLastListing(key, 0, key.length, source.version()));
+        }
+        List<RunCursor> matches = new ArrayList<>();
+        for (int index = 0; index < cursors.length; index++) {
+            if (runs.get(index).mayContainSource(sourceHash)) {
+                RunCursor cursor = openCursor(index);
+                cursor.setMinVersion(minVersion);
+                if (cursor.seekEdge(bound, EdgeView.getMaxSortKey(sourceHash))) {
+                    matches.add(cursor);
+                }
+            }
+        }
+        return new MergeIterator(matches);
+    }
+
+    private RunCursor openCursor(int index) {
+        RunCursor cursor = cursors[index];
+        if (cursor == null) {
+            cursor = runs.get(index).openCursor(0, source.version());
+            cursors[index] = cursor;
+        }
+        return cursor;
+    }
+}
