@@ -71,3 +71,28 @@ keys now replaces the queued one.
 
 5 of 18,000 further seeds showed the same skip by another route: a write could overtake an earlier one for the *same* state,
 which waited for another of its keys and then took effect after its timeout. No write overtakes one with a common key now.
+
+## An unban needs a version
+
+**Problem.** Release 0.5.0 ordered requests without `basedOnVersion` by their arrival, within a window of 250 ms. That took a timer on
+every HTTP thread, a PING on streams, parked writes and a cache of connections. It still let a proxy's delayed unban lift a newer ban,
+which [no server can detect](bug-abandoned-unban-undoes-ban.md), and it refused concurrent requests that had waited for 250 ms.
+
+**Decision.** An unban without a version is refused. An unban at V lifts only the bans that were requested up to V, and the shard compares
+those two versions in its own log. A ban without a version always applies. The one race that is left is a delayed ban after an unban,
+which blocks an account instead of approving one. All of the window's code is gone.
+
+**The ticket stays.** Its round trip could go only together with two promises:
+
+| Without the ticket | Why that was not accepted |
+| --- | --- |
+| An unban that had failed can take effect later. If it changes nothing, it still counts as a decision, and a ban that is based on a fresh version is skipped (2 of 10,000 seeds, above). | The cure is that an unban which changes nothing is no decision. But the API promises that it is one, and clients rely on it: after a ban has timed out, the operator's unban finds the node unbanned, and only its record stops the ban's late copy. |
+| A ban that had failed can follow an acknowledged unban. | The operator would have to watch the node for an unknown time. |
+
+The ticket costs one round trip between two servers and about 40 lines, and a check never waits for it.
+
+**Writes that change nothing can expire.** They had no `resolvedVersion`, because a node's state changed only through its shard's queue.
+Once something else can change it, such as the removal of the node, a ban that found the node banned must be decided again.
+
+**Bans no longer yield by their form.** Up to 1,000 bans started at once only without a version. Every unban would now have yielded
+to checks, so the size alone decides, as for edges.

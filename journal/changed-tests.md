@@ -3,6 +3,17 @@
 A fault test that fails is never loosened, and one that is wrong is replaced with one as strict. A model that wrote none of the
 changes read every test, oracle and checker file that lost or changed lines from 0.4.0 (be3d480) to 55e804f.
 
+## From 0.5.0 to 0.6.0
+
+| Test | Change |
+| --- | --- |
+| `BanChecker` | The rule for abandoned requests went with the [250 ms window](ban-fencing.md#an-unban-needs-a-version), and so did its exemption for predecessors, which was the looser case. Every unban is now judged by the exact rule for `basedOnVersion`. |
+| `BanArrivalTest`, `ArrivalLogTest`, `VersionTimelineTest`, and the cases for cancelled, pipelined and parked requests in `BanOrderTest`, `HistoryCheckerTest`, `GrpcStreamTest`, `TlsTest` and `HttpFramingTest` | Deleted with the code that they tested. The delayed unbans of `BanOrderTest` now have a version, and must be skipped instead of refused. |
+| `BanOrderTest.doesNotStarveOppositeRequests` | An unban among 1,000 bans of its key may now be skipped. Every request must still succeed, no ban may be skipped, and the oracle checks each skip. |
+| `ScriptedFaultTest.timedOutBanInLogDoesNotUndoUnban` | The ban gets its version after the one that the unban is based on. So the node must stay banned exactly if the unban reports it, and a second unban must lift the ban for good. |
+| `FailoverTest.basesUnbanOnVersionFromStartOfCall` of `client` | An expected failure, deleted. The two calls overlap, so either order is right, and the API says so. |
+| `LimitsTest.admitsLargestWritesBesideSmallOnes` | It passed on one seed of eight ([below](#from-040-to-050)), and shorter ban messages changed that seed's order of events. It now keeps both tiny limits and its 5 s on three seeds with a disk ten times as fast, and allows 25 s on the default disk, where eight seeds took 7 to 19 s. |
+
 ## From 0.4.0 to 0.5.0
 
 | Test | Change | Verdict |

@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Checks the stored ban changes of each node against the requests that named it.
@@ -19,18 +17,17 @@ import java.util.stream.Stream;
  *   <li>An acknowledged state holds at the acknowledged version, unless a concurrent request replaced it.
  *   <li>A node is skipped exactly if an opposite request took effect after basedOnVersion, even one that changed
  *       nothing.
- *   <li>A request has no effect after an opposite one that began after its client may have given up.
  *   <li>The copies of a request are one request, which has taken effect by the first version that acknowledges one.
  * </ul>
  */
 final class BanChecker {
     /**
      * @param lastVersion the last version at which the write may take effect on one node
-     * @param copies the writes that were merged into write, or write alone
+     * @param hasCopies true if several writes were merged into write
      */
-    private record Request(BanWrite write, long lastVersion, List<BanWrite> copies, Object evidence) {
+    private record Request(BanWrite write, long lastVersion, boolean hasCopies, Object evidence) {
         Request limitVersion(long limit) {
-            return new Request(write, Math.min(lastVersion, limit), copies, evidence);
+            return new Request(write, Math.min(lastVersion, limit), hasCopies, evidence);
         }
 
         Request mergeWithCopy(Request copy) {
@@ -44,17 +41,9 @@ final class BanChecker {
                     Math.min(first.priorObservedVersion(), second.priorObservedVersion()),
                     earliest.version());
             return new Request(
-                    new BanWrite(
-                            write.keys(),
-                            write.banned(),
-                            write.basedOnVersion(),
-                            List.of(),
-                            outcome,
-                            "",
-                            Long.MAX_VALUE,
-                            null),
+                    new BanWrite(write.keys(), write.banned(), write.basedOnVersion(), List.of(), outcome, ""),
                     outcome.version(),
-                    Stream.concat(copies.stream(), copy.copies.stream()).toList(),
+                    true,
                     evidence);
         }
 
@@ -70,7 +59,7 @@ final class BanChecker {
         long getFirstVersion() {
             Outcome outcome = write.outcome();
             long exactVersion =
-                    outcome.isAcknowledged() && write.keys().size() == 1 && copies.size() == 1 ? outcome.version() : 0;
+                    outcome.isAcknowledged() && write.keys().size() == 1 && !hasCopies ? outcome.version() : 0;
             return Math.max(exactVersion, outcome.priorObservedVersion() + 1);
         }
     }
@@ -108,7 +97,7 @@ final class BanChecker {
             findings.addViolation(
                     Rule.BANS, "the skipped nodes are not a subsequence of the request's distinct nodes", evidence);
         }
-        var request = new Request(write, write.outcome().version(), List.of(write), evidence);
+        var request = new Request(write, write.outcome().version(), false, evidence);
         for (String key : keys) {
             (skippedKeys.contains(key) ? skippingRequestsByKey : requestsByKey)
                     .computeIfAbsent(key, _ -> new ArrayList<>())
@@ -117,8 +106,8 @@ final class BanChecker {
     }
 
     void checkNodes() {
-        requestsByKey.replaceAll((key, requests) ->
-                limitSupersededRequests(key, limitAbandonedRequests(key, limitEndedRequests(mergeCopies(requests)))));
+        requestsByKey.replaceAll(
+                (key, requests) -> limitSupersededRequests(key, limitEndedRequests(mergeCopies(requests))));
         graph.banChanges.forEach(this::matchChanges);
         skippingRequestsByKey.forEach(this::checkSkips);
         requestsByKey.forEach(this::checkEffects);
@@ -136,43 +125,6 @@ final class BanChecker {
         }
         merged.addAll(byIdempotencyKey.values());
         return merged;
-    }
-
-    private List<Request> limitAbandonedRequests(String key, List<Request> requests) {
-        return requests.stream()
-                .map(request -> request.write().abandonTime() == Long.MAX_VALUE
-                        ? request
-                        : request.limitVersion(findFirstVersionAfterAbandonment(key, request.write(), requests)))
-                .toList();
-    }
-
-    /** Returns the lowest version of an opposite request that began after the client of abandoned may have given up. */
-    private long findFirstVersionAfterAbandonment(String key, BanWrite abandoned, List<Request> requests) {
-        return requests.stream()
-                .filter(other -> other.write().banned() != abandoned.banned()
-                        && other.getOutcome().startTime() > abandoned.abandonTime()
-                        && streamDecidingCopies(key, other).noneMatch(copy -> copy.isPredecessorOf(abandoned)))
-                .mapToLong(other -> other.getOutcome().version())
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
-
-    /**
-     * Returns the copies that can have been the decision of request, which is the one with the lowest version. Copies share
-     * no version. So if the only key changes at the first acknowledged version, no failed copy has preceded that one.
-     */
-    private Stream<BanWrite> streamDecidingCopies(String key, Request request) {
-        long version = request.getOutcome().version();
-        // With several keys, the acknowledged version may be that of another shard.
-        boolean hasOneKey = request.write().keys().size() == 1;
-        boolean isExact = hasOneKey
-                && Objects.equals(
-                        graph.getBanChanges(key).get(version), request.write().banned());
-        return request.copies().stream()
-                .filter(copy -> copy.outcome().isAcknowledged()
-                        ? copy.outcome().version() == version
-                                || (!hasOneKey && copy.outcome().priorObservedVersion() < version)
-                        : !isExact && copy.outcome().priorObservedVersion() + 1 < version);
     }
 
     /** A request must not take effect after an acknowledged one that began after its end. */

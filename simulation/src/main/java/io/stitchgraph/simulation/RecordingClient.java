@@ -18,7 +18,6 @@ import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
@@ -41,18 +40,12 @@ import org.slf4j.LoggerFactory;
 final class RecordingClient {
     static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
 
-    /** As long as a server with the slowest clock takes it to be. */
-    private static final long CONCURRENCY_WINDOW_NANOS =
-            (long) Math.ceil(BanRequest.CONCURRENCY_WINDOW_MILLIS * 1e6 / GraphCluster.MIN_CLOCK_RATE);
-
     private static final Logger LOGGER = LoggerFactory.getLogger(RecordingClient.class);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
 
     private final GraphCluster cluster;
     private final MajorityMonitor majorityMonitor;
-    private long banSenderCount;
-    private boolean isPipelining;
     private final VersionTracker versions = new VersionTracker();
     private final List<Call<?>> calls = new ArrayList<>();
     /** Each adds a record whose outcome was not known when its request was sent. */
@@ -92,29 +85,19 @@ final class RecordingClient {
         return call.addSuccessHandler(result -> recordComponents(call, checkKeys, result));
     }
 
+    /** Sends a ban without a version, or an unban that is based on the highest version that any answer has named. */
     Call<BanResult> writeBans(int serverId, List<String> keys, boolean banned, long timeoutMillis) {
-        return writeBans(serverId, keys, banned, OptionalLong.empty(), timeoutMillis);
+        return writeBans(
+                serverId,
+                keys,
+                banned,
+                banned ? OptionalLong.empty() : OptionalLong.of(getObservedVersion()),
+                timeoutMillis);
     }
 
     Call<BanResult> writeBans(
             int serverId, List<String> keys, boolean banned, OptionalLong basedOnVersion, long timeoutMillis) {
-        return writeBans(serverId, keys, banned, basedOnVersion, "", createBanSender(serverId), timeoutMillis);
-    }
-
-    /** Makes all later bans of one server share a connection, instead of having one each. */
-    void enablePipelining() {
-        isPipelining = true;
-    }
-
-    BanSender createBanSender(int serverId) {
-        return createBanSender(serverId, /* connectionId= */ isPipelining ? serverId : Long.MIN_VALUE + banSenderCount);
-    }
-
-    BanSender createBanSender(int serverId, long connectionId) {
-        return new BanSender(
-                cluster.getIncarnation(serverId).getLoop(),
-                new RequestOrigin(connectionId, ++banSenderCount),
-                cluster.getServer(serverId).getPausedNanos());
+        return writeBans(serverId, keys, banned, basedOnVersion, "", timeoutMillis);
     }
 
     Call<BanResult> writeBans(
@@ -123,14 +106,10 @@ final class RecordingClient {
             boolean banned,
             OptionalLong basedOnVersion,
             String idempotencyKey,
-            BanSender sender,
             long timeoutMillis) {
         String name = banned ? "ban" : "unban";
-        long abandonNanos = basedOnVersion.isPresent()
-                ? Long.MAX_VALUE
-                : cluster.getScheduler().getNanoTime() + CONCURRENCY_WINDOW_NANOS;
         BiConsumer<GraphService, Callback<BanResult>> request = (service, callback) -> service.writeBans(
-                new BanRequest(encodeKeys(keys), banned, basedOnVersion, idempotencyKey, sender, null),
+                new BanRequest(encodeKeys(keys), banned, basedOnVersion, idempotencyKey, null),
                 timeoutMillis,
                 callback);
         Call<BanResult> call = basedOnVersion.isPresent()
@@ -142,18 +121,7 @@ final class RecordingClient {
                             .map(Keys::decodeKey)
                             .toList()
                     : List.of();
-            history.banWrites()
-                    .add(new BanWrite(
-                            keys,
-                            banned,
-                            basedOnVersion,
-                            skippedKeys,
-                            outcome,
-                            idempotencyKey,
-                            abandonNanos,
-                            new BanWrite.Origin(
-                                    sender.getOrigin().connectionId(),
-                                    sender.getOrigin().sequenceNumber())));
+            history.banWrites().add(new BanWrite(keys, banned, basedOnVersion, skippedKeys, outcome, idempotencyKey));
         });
         return call;
     }

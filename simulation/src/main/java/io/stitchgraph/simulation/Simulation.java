@@ -68,9 +68,6 @@ final class Simulation {
         config = SimulationConfig.drawConfig(random.split(), possibleFaults);
         cluster = new GraphCluster(random.nextLong(), config.settings());
         client = new RecordingClient(cluster);
-        if (seed % 2 == 0) {
-            client.enablePipelining();
-        }
         if (config.hasLargeHeap()) {
             cluster.getServerIds()
                     .forEach(id -> cluster.getServer(id).getMemory().setMaxHeapBytes(LARGE_HEAP_BYTES));

@@ -144,14 +144,7 @@ final class Workload {
         Runnable sendRequest = () -> {
             if (!isStopped) {
                 int serverId = chooseServerId(router.findWriteServer(keys));
-                client.writeBans(
-                        serverId,
-                        keys,
-                        banned,
-                        basedOnVersion,
-                        idempotencyKey,
-                        client.createBanSender(serverId),
-                        drawTimeoutMillis());
+                client.writeBans(serverId, keys, banned, basedOnVersion, idempotencyKey, drawTimeoutMillis());
             }
         };
         if (drawChance(random, 0.8)) {

@@ -4,7 +4,6 @@ import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.testkit.SimulatedServer;
@@ -16,46 +15,70 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of ban writes that are delayed, replayed or concurrent. */
 class BanOrderTest {
     private static final List<String> KEY = List.of("a");
     private static final int SERVER_COUNT = 3;
-    private static final Duration AFTER_WINDOW = Duration.ofMillis(BanRequest.CONCURRENCY_WINDOW_MILLIS + 10);
 
     private final ScriptedCluster script = new ScriptedCluster(1, SERVER_COUNT, 1, 25, 1 << 20);
 
-    @Test
-    void unbanThatWaitedInPausedServerDoesNotUndoLaterBan() {
-        long basedOnVersion = writeBans(1, KEY, true).version();
-        script.getServer(0).pause();
-        Call<BanResult> unban = sendBans(0, KEY, false, OptionalLong.of(basedOnVersion));
-        script.runFor(Duration.ofSeconds(6));
-        writeBans(1, KEY, true);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 6000})
+    void unbanThatWaitedInPausedServerDoesNotUndoLaterBan(int delayMillis) {
+        int gatewayId = findServerWithoutLeadership();
+        int leaderId = script.getLeaderId(0);
+        long basedOnVersion = writeBans(leaderId, KEY, true).version();
+        script.getServer(gatewayId).pause();
+        Call<BanResult> unban = sendBans(gatewayId, KEY, false, OptionalLong.of(basedOnVersion));
+        script.runFor(Duration.ofMillis(delayMillis));
+        writeBans(leaderId, KEY, true);
 
-        script.getServer(0).resume();
+        script.getServer(gatewayId).resume();
         assertThat(listSkippedKeys(script.client.waitForCall(unban).getResult()))
                 .isEqualTo(KEY);
+        assertThat(script.readNode(leaderId, "a").banned()).isTrue();
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void unbanThatWasDelayedBeforeItsServerDoesNotUndoLaterBan() {
+        long basedOnVersion = writeBans(0, KEY, true).version();
+        writeBans(1, KEY, true);
+
+        assertThat(replayBans(KEY, false, basedOnVersion)).isEqualTo(KEY);
+        assertThat(script.readNode(1, "a").banned()).isTrue();
+    }
+
+    @Test
+    void delayedBanWithoutVersionAppliesAfterUnban() {
+        script.getServer(0).pause();
+        Call<BanResult> ban = sendBans(0, KEY, true, OptionalLong.empty());
+        script.runFor(Duration.ofSeconds(6));
+        writeBans(1, KEY, false);
+
+        script.getServer(0).resume();
+        assertThat(script.client.waitForCall(ban).getResult().skippedKeys()).isEmpty();
         assertThat(script.readNode(1, "a").banned()).isTrue();
         script.recoverAndAudit();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void requestWithoutVersionThatWaitedInPausedServerDoesNotUndoLaterOne(boolean banned) {
-        writeBans(1, KEY, !banned);
-        script.getServer(0).pause();
-        Call<BanResult> abandoned = sendBans(0, KEY, banned, OptionalLong.empty());
-        script.runFor(AFTER_WINDOW);
-        writeBans(1, KEY, !banned);
-
-        script.getServer(0).resume();
-        assertThat(script.client.waitForCall(abandoned).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-        assertThat(script.readNode(1, "a").banned()).isEqualTo(!banned);
-        script.recoverAndAudit();
+    @Test
+    void answersConcurrentOppositeRequestsThatWaitedForLeader() {
+        var large = new ScriptedCluster(1, 9, 1);
+        int gatewayId = large.findServerOutside(0);
+        List<SimulatedServer> replicas =
+                large.getReplicaIds(0).stream().map(large::getServer).toList();
+        replicas.forEach(SimulatedServer::pause);
+        List<Call<BanResult>> calls = Stream.of(true, false)
+                .map(banned -> large.client.writeBans(gatewayId, KEY, banned, DEFAULT_TIMEOUT_MILLIS))
+                .toList();
+        large.runFor(Duration.ofMillis(520));
+        replicas.forEach(SimulatedServer::resume);
+        large.client.waitForAllCalls();
+        assertThat(calls).allMatch(Call::isSuccessful);
+        assertThat(large.readNode(gatewayId, "a").banned()).isTrue();
     }
 
     @Test
@@ -65,114 +88,11 @@ class BanOrderTest {
         int leaderId = large.getLeaderId(0);
         large.cluster.getNetwork().setLinkDelay(gatewayId, leaderId, Duration.ofMillis(500));
         Call<BanResult> unban = large.client.writeBans(gatewayId, KEY, false, DEFAULT_TIMEOUT_MILLIS);
-        large.runFor(AFTER_WINDOW);
+        large.runFor(Duration.ofMillis(260));
         large.client.retryCall(() -> large.client.writeBans(leaderId, KEY, true, DEFAULT_TIMEOUT_MILLIS));
 
-        assertThat(large.client.waitForCall(unban).getErrorMessage()).contains("the request was delayed");
+        assertThat(listSkippedKeys(large.client.waitForCall(unban).getResult())).isEqualTo(KEY);
         assertThat(large.readNode(leaderId, "a").banned()).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail("versions do not show that the opposite request began within the window")
-    void acceptsConcurrentOppositeRequestsThatWaitedForLeader() {
-        var large = new ScriptedCluster(1, 9, 1);
-        int gatewayId = large.findServerOutside(0);
-        List<SimulatedServer> replicas =
-                large.getReplicaIds(0).stream().map(large::getServer).toList();
-        replicas.forEach(SimulatedServer::pause);
-        List<Call<BanResult>> calls = Stream.of(true, false)
-                .map(banned -> large.client.writeBans(gatewayId, KEY, banned, DEFAULT_TIMEOUT_MILLIS))
-                .toList();
-        large.runFor(AFTER_WINDOW.multipliedBy(2));
-        replicas.forEach(SimulatedServer::resume);
-        large.client.waitForAllCalls();
-        calls.forEach(call -> assertThat(call.getResult().skippedKeys()).isEmpty());
-    }
-
-    @Test
-    void overtakenUnbanSharesVersionOfNextUnbanAndUndoesNoBan() {
-        int gatewayId = findServerWithoutLeadership();
-        int leaderId = script.getLeaderId(0);
-        script.getServer(gatewayId).pause();
-        Call<BanResult> overtaken = sendBans(gatewayId, KEY, false, OptionalLong.empty());
-        script.runFor(AFTER_WINDOW);
-        writeBans(leaderId, KEY, true);
-        script.getServer(gatewayId).resume();
-        script.runFor(Duration.ofMillis(200));
-        assertThat(script.readNode(leaderId, "a").banned()).isTrue();
-
-        long unbanVersion = writeBans(leaderId, KEY, false).version();
-        assertThat(replayBans(KEY, true, unbanVersion)).isEmpty();
-
-        assertThat(script.client.waitForCall(overtaken).getResult().version()).isEqualTo(unbanVersion);
-        assertThat(script.readNode(leaderId, "a").banned()).isTrue();
-        script.recoverAndAudit();
-    }
-
-    @Test
-    void parkedBanOvertakesNoEarlierUnban() {
-        int leaderId = script.getLeaderId(0);
-        BanSender sender = createOvertakenSender(script, leaderId);
-        List<Call<BanResult>> earlierCalls = IntStream.range(0, 10)
-                .mapToObj(index -> sendBans(leaderId, KEY, index % 2 == 0, OptionalLong.empty()))
-                .toList();
-        script.runFor(Duration.ofMillis(1));
-        Call<BanResult> parked = sendBan(script, leaderId, sender);
-        script.runFor(Duration.ofMillis(500));
-        writeBans(leaderId, KEY, true);
-
-        long version = script.client.waitForCall(parked).getResult().version();
-        assertThat(earlierCalls).allMatch(call -> call.getResult().version() < version);
-    }
-
-    /** The ban whose version the parked one shares is concurrent with the unban, and the parked one is not. */
-    @Test
-    void delayedUnbanDoesNotUndoLaterBanThatWasParked() {
-        var large = new ScriptedCluster(1, 9, 1);
-        int leaderId = large.getLeaderId(0);
-        int pausedId = large.findServerOutside(0);
-        int slowId = large.getFollowerIds(0).getFirst();
-        BanSender sender = createOvertakenSender(large, leaderId);
-        large.getServer(pausedId).pause();
-        large.cluster.getNetwork().setLinkDelay(slowId, leaderId, Duration.ofMillis(170));
-        Call<BanResult> unban = large.client.writeBans(pausedId, KEY, false, DEFAULT_TIMEOUT_MILLIS);
-        large.client.writeBans(slowId, KEY, true, DEFAULT_TIMEOUT_MILLIS);
-        large.runFor(AFTER_WINDOW);
-        large.client.waitForCall(sendBan(large, leaderId, sender)).getResult();
-
-        large.getServer(pausedId).resume();
-        assertThat(large.client.waitForCall(unban).isSuccessful()).isFalse();
-        assertThat(large.readNode(leaderId, "a").banned()).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail("versions do not show that the opposite request began within the window")
-    void delayedUnbanTakesEffectAfterBanThatBeganWithinWindow() {
-        int gatewayId = findServerWithoutLeadership();
-        script.getServer(gatewayId).pause();
-        Call<BanResult> unban = sendBans(gatewayId, KEY, false, OptionalLong.empty());
-        script.runFor(Duration.ofMillis(10));
-        writeBans(script.getLeaderId(0), KEY, true);
-        script.runFor(AFTER_WINDOW);
-
-        script.getServer(gatewayId).resume();
-        assertThat(script.client.waitForCall(unban).getResult().skippedKeys()).isEmpty();
-        assertThat(script.readNode(gatewayId, "a").banned()).isFalse();
-    }
-
-    @Test
-    void delayedUnbanDoesNotUndoLaterBanAfterClockOfLeaderHasJumped() {
-        int gatewayId = findServerWithoutLeadership();
-        int leaderId = script.getLeaderId(0);
-        script.getServer(gatewayId).pause();
-        Call<BanResult> unban = sendBans(gatewayId, KEY, false, OptionalLong.empty());
-        script.runFor(AFTER_WINDOW);
-        writeBans(leaderId, KEY, true);
-        script.getServer(leaderId).advanceClock(Duration.ofMillis(80));
-
-        script.getServer(gatewayId).resume();
-        script.client.waitForCall(unban);
-        assertThat(script.readNode(leaderId, "a").banned()).isTrue();
     }
 
     @Test
@@ -182,26 +102,13 @@ class BanOrderTest {
         int leaderId = large.getLeaderId(0);
         large.getServer(gatewayId).pause();
         Call<BanResult> unban = large.client.writeBans(gatewayId, KEY, false, 30_000);
-        large.runFor(AFTER_WINDOW);
+        large.runFor(Duration.ofMillis(260));
         large.client.retryCall(() -> large.client.writeBans(leaderId, KEY, true, DEFAULT_TIMEOUT_MILLIS));
         large.getServer(leaderId).crash();
         large.runFor(Duration.ofSeconds(3));
 
         large.getServer(gatewayId).resume();
-        assertThat(large.client.waitForCall(unban).getErrorMessage()).contains("the request was delayed");
-    }
-
-    /** The servers see what they see in requestWithoutVersionThatWaitedInPausedServerDoesNotUndoLaterOne. */
-    @Test
-    @ExpectedToFail("a client that still waits looks like one that has given up without closing its connection")
-    void acceptsUnbanOfWaitingClientThatLaterBanHasOvertaken() {
-        script.getServer(0).pause();
-        Call<BanResult> unban = sendBans(0, KEY, false, OptionalLong.empty());
-        script.runFor(AFTER_WINDOW);
-        writeBans(1, KEY, true);
-
-        script.getServer(0).resume();
-        assertThat(script.client.waitForCall(unban).isSuccessful()).isTrue();
+        assertThat(listSkippedKeys(large.client.waitForCall(unban).getResult())).isEqualTo(KEY);
     }
 
     @Test
@@ -209,179 +116,14 @@ class BanOrderTest {
         writeBans(1, KEY, true);
         script.runFor(Duration.ofMillis(20));
         script.getServer(0).pause();
-        Call<BanResult> unban = sendBans(0, KEY, false, OptionalLong.empty());
-        script.runFor(AFTER_WINDOW);
+        Call<BanResult> unban = script.client.writeBans(0, KEY, false, DEFAULT_TIMEOUT_MILLIS);
+        script.runFor(Duration.ofMillis(260));
         writeBans(1, List.of("other"), true);
 
         script.getServer(0).resume();
         assertThat(script.client.waitForCall(unban).getResult().skippedKeys()).isEmpty();
         assertThat(script.readNode(1, "a").banned()).isFalse();
         script.recoverAndAudit();
-    }
-
-    @Test
-    void pipelinedRequestsOverrideTheirPredecessors() {
-        List<BanSender> senders = createPipelinedSenders(0, 7);
-        for (int index = 0; index < senders.size(); index++) {
-            boolean banned = index % 4 < 2;
-            script.client.waitForCall(sendBans(0, banned, senders.get(index))).getResult();
-            assertThat(script.readNode(1, "a").banned()).isEqualTo(banned);
-        }
-        script.recoverAndAudit();
-    }
-
-    /** With laterServerId=0, the later ban is a successor on the same connection, as on a stream. */
-    @ParameterizedTest
-    @CsvSource({"0, 0", "0, 1", "0, 2", "1, 0", "1, 1", "1, 2"})
-    void pipelinedUnbanDoesNotUndoLaterBanAmongItsPredecessors(int laterServerId, int laterBanIndex) {
-        List<BanSender> senders = createPipelinedSenders(0, 3);
-        for (int index = 0; index < senders.size(); index++) {
-            if (index == laterBanIndex) {
-                BanSender laterSender = script.client.createBanSender(laterServerId, /* connectionId= */ laterServerId);
-                script.client
-                        .waitForCall(sendBans(laterServerId, true, laterSender))
-                        .getResult();
-            }
-            boolean banned = index < 2;
-            assertThat(script.client
-                            .waitForCall(sendBans(0, banned, senders.get(index)))
-                            .isSuccessful())
-                    .isEqualTo(banned);
-        }
-        assertThat(script.readNode(1, "a").banned()).isTrue();
-        script.recoverAndAudit();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void pipelinedUnbanDoesNotUndoLaterBanInRoundOfItsPredecessor(boolean isPredecessorFirst) {
-        int leaderId = script.getLeaderId(0);
-        writeBans(leaderId, KEY, true);
-        List<BanSender> senders = createPipelinedSenders(leaderId, 2);
-        List<BanSender> banSenders = List.of(senders.getFirst(), script.client.createBanSender(leaderId));
-        List<Call<BanResult>> bans = (isPredecessorFirst ? banSenders : banSenders.reversed())
-                .stream().map(sender -> sendBans(leaderId, true, sender)).toList();
-        script.client.waitForAllCalls();
-        assertThat(bans.getFirst().getResult().version())
-                .isEqualTo(bans.getLast().getResult().version());
-
-        assertThat(script.client
-                        .waitForCall(sendBans(leaderId, false, senders.getLast()))
-                        .getErrorMessage())
-                .contains("the request was delayed");
-        assertThat(script.readNode(leaderId, "a").banned()).isTrue();
-    }
-
-    @Test
-    void pipelinedUnbanDoesNotUndoParkedBanThatSharesVersionOfItsPredecessor() {
-        List<BanSender> senders = createPipelinedSenders(0, 3);
-        BanSender laterSender = createPipelinedSenders(1, 1).getFirst();
-        script.client.waitForCall(sendBans(0, false, senders.get(0))).getResult();
-        Call<BanResult> parked = sendBans(1, true, laterSender);
-        script.runFor(Duration.ofMillis(100));
-        long version = script.client
-                .waitForCall(sendBans(0, true, senders.get(1)))
-                .getResult()
-                .version();
-        assertThat(script.client.waitForCall(parked).getResult().version()).isEqualTo(version);
-
-        assertThat(script.client.waitForCall(sendBans(0, false, senders.get(2))).getErrorMessage())
-                .contains("the request was delayed");
-        assertThat(script.readNode(1, "a").banned()).isTrue();
-    }
-
-    @Test
-    void pipelinedUnbanDoesNotUndoBanThatBeganAfterTimeoutWithinWindow() {
-        BanSender sender = script.client.createBanSender(0);
-        script.runFor(Duration.ofMillis(110));
-        writeBans(1, KEY, true);
-
-        script.client.waitForCall(script.client.writeBans(0, KEY, false, OptionalLong.empty(), "", sender, 100));
-        assertThat(script.readNode(1, "a").banned()).isTrue();
-    }
-
-    @Test
-    void unbanBehindLongPipelineOverridesEarlierBanOfOtherConnection() {
-        writeBans(1, KEY, true);
-        BanSender sender = createPipelinedSenders(0, 1).getFirst();
-        writeBans(1, List.of("second"), true);
-        script.runFor(Duration.ofSeconds(70));
-        writeBans(1, List.of("third"), true);
-
-        script.client.waitForCall(sendBans(0, false, sender)).getResult();
-        assertThat(script.readNode(1, "a").banned()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail("a new leader does not know which connection made a decision of an earlier term")
-    void pipelinedUnbanOverridesPredecessorThatEarlierLeaderDecided() {
-        int gatewayId = findServerWithoutLeadership();
-        List<BanSender> senders = createPipelinedSenders(gatewayId, 2);
-        script.client.waitForCall(sendBans(gatewayId, true, senders.getFirst()));
-        script.getServer(script.getLeaderId(0)).crash();
-        script.runFor(Duration.ofSeconds(3));
-
-        assertThat(script.client
-                        .waitForCall(sendBans(gatewayId, false, senders.getLast()))
-                        .isSuccessful())
-                .isTrue();
-    }
-
-    @Test
-    void cancelledUnbanDoesNotUndoBanThatFollowsAtOnce() {
-        int gatewayId = findServerWithoutLeadership();
-        script.getServer(gatewayId).pause();
-        BanSender sender = script.client.createBanSender(gatewayId);
-        Call<BanResult> unban = script.client.writeBans(
-                gatewayId, KEY, false, OptionalLong.empty(), "", sender, DEFAULT_TIMEOUT_MILLIS);
-        sender.cancelRequest();
-        writeBans(script.getLeaderId(0), KEY, true);
-
-        script.getServer(gatewayId).resume();
-        assertThat(script.client.waitForCall(unban).getErrorMessage()).contains("cancelled");
-        assertThat(script.readNode(gatewayId, "a").banned()).isTrue();
-    }
-
-    @Test
-    void cancelledUnbanDoesNotDelayNextBan() {
-        int gatewayId = findServerWithoutLeadership();
-        BanSender sender = script.client.createBanSender(gatewayId);
-        sender.cancelRequest();
-        assertThat(script.client.waitForCall(sendBans(gatewayId, false, sender)).getErrorMessage())
-                .contains("cancelled");
-
-        Call<BanResult> ban = sendBans(script.getLeaderId(0), KEY, true, OptionalLong.empty());
-        script.runFor(Duration.ofMillis(100));
-
-        assertThat(ban.isSuccessful()).isTrue();
-    }
-
-    /** The server sees what it would see if a client sent the unban after the ban, which must succeed. */
-    @Test
-    @ExpectedToFail("a request without basedOnVersion does not show how long a proxy or the network has held it")
-    void unbanThatWasDelayedBeforeItsServerDoesNotUndoLaterBan() {
-        script.cluster
-                .getScheduler()
-                .schedule(Duration.ofSeconds(2).toNanos(), () -> sendBans(0, KEY, false, OptionalLong.empty()));
-        script.runFor(Duration.ofSeconds(1));
-        writeBans(1, KEY, true);
-        script.runFor(Duration.ofSeconds(3));
-        assertThat(script.readNode(1, "a").banned()).isTrue();
-    }
-
-    /** The servers see what they would see of two concurrent clients, whose requests must both succeed. */
-    @Test
-    @ExpectedToFail("opposite requests without basedOnVersion count as concurrent within CONCURRENCY_WINDOW_MILLIS")
-    void unbanThatWasAbandonedSilentlyWithinWindowDoesNotUndoLaterBan() {
-        int gatewayId = findServerWithoutLeadership();
-        script.getServer(gatewayId).pause();
-        Call<BanResult> abandoned = sendBans(gatewayId, KEY, false, OptionalLong.empty());
-        script.runFor(Duration.ofMillis(BanRequest.CONCURRENCY_WINDOW_MILLIS / 5));
-        writeBans(script.getLeaderId(0), KEY, true);
-
-        script.getServer(gatewayId).resume();
-        script.client.waitForCall(abandoned);
-        assertThat(script.readNode(gatewayId, "a").banned()).isTrue();
     }
 
     @Test
@@ -525,14 +267,18 @@ class BanOrderTest {
     }
 
     @Test
-    void doesNotStarveOppositeRequests() {
-        List<Call<BanResult>> calls = new ArrayList<>();
+    void answersEveryRequestAndSkipsNoBanWhileOneKeyIsContended() {
+        List<Call<BanResult>> bans = new ArrayList<>();
+        List<Call<BanResult>> unbans = new ArrayList<>();
         for (int index = 0; index < 1000; index++) {
-            calls.add(sendBans(index % SERVER_COUNT, KEY, index % 100 != 50, OptionalLong.empty()));
+            boolean banned = index % 100 != 50;
+            (banned ? bans : unbans)
+                    .add(script.client.writeBans(index % SERVER_COUNT, KEY, banned, DEFAULT_TIMEOUT_MILLIS));
             script.runFor(Duration.ofMillis(1));
         }
         script.client.waitForAllCalls();
-        calls.forEach(call -> assertThat(call.getResult().skippedKeys()).isEmpty());
+        assertThat(bans).allMatch(ban -> ban.getResult().skippedKeys().isEmpty());
+        assertThat(unbans).allMatch(Call::isSuccessful);
         script.recoverAndAudit();
     }
 
@@ -576,28 +322,6 @@ class BanOrderTest {
         assertThat(ban.skippedKeys()).isEmpty();
     }
 
-    /** Returns a sender whose request may have preceded an acknowledged unban, as a server assumes after a pause. */
-    private static BanSender createOvertakenSender(ScriptedCluster target, int serverId) {
-        BanSender sender = target.client.createBanSender(serverId);
-        target.runFor(AFTER_WINDOW.multipliedBy(2));
-        target.client.retryCall(() -> target.client.writeBans(serverId, KEY, false, DEFAULT_TIMEOUT_MILLIS));
-        return sender;
-    }
-
-    private static Call<BanResult> sendBan(ScriptedCluster target, int serverId, BanSender sender) {
-        return target.client.writeBans(serverId, KEY, true, OptionalLong.empty(), "", sender, DEFAULT_TIMEOUT_MILLIS);
-    }
-
-    /** Returns the senders of requests that have waited on one connection for longer than the concurrency window. */
-    private List<BanSender> createPipelinedSenders(int serverId, int requestCount) {
-        List<BanSender> senders = Stream.generate(
-                        () -> script.client.createBanSender(serverId, /* connectionId= */ serverId))
-                .limit(requestCount)
-                .toList();
-        script.runFor(AFTER_WINDOW);
-        return senders;
-    }
-
     private int findServerWithoutLeadership() {
         return script.getFollowerIds(0).stream()
                 .filter(id -> id != script.getLeaderId(ROOT))
@@ -609,24 +333,14 @@ class BanOrderTest {
         return script.client.writeBans(serverId, keys, banned, basedOnVersion, DEFAULT_TIMEOUT_MILLIS);
     }
 
-    private Call<BanResult> sendBans(int serverId, boolean banned, BanSender sender) {
-        return script.client.writeBans(serverId, KEY, banned, OptionalLong.empty(), "", sender, DEFAULT_TIMEOUT_MILLIS);
-    }
-
     /** Sends an unban. */
     private Call<BanResult> sendCopy(int serverId, List<String> keys, long basedOnVersion, String idempotencyKey) {
         return script.client.writeBans(
-                serverId,
-                keys,
-                false,
-                OptionalLong.of(basedOnVersion),
-                idempotencyKey,
-                script.client.createBanSender(serverId),
-                DEFAULT_TIMEOUT_MILLIS);
+                serverId, keys, false, OptionalLong.of(basedOnVersion), idempotencyKey, DEFAULT_TIMEOUT_MILLIS);
     }
 
     private BanResult writeBans(int serverId, List<String> keys, boolean banned) {
-        return script.client.retryCall(() -> sendBans(serverId, keys, banned, OptionalLong.empty()));
+        return script.client.retryCall(() -> script.client.writeBans(serverId, keys, banned, DEFAULT_TIMEOUT_MILLIS));
     }
 
     /** Returns the skipped keys. */

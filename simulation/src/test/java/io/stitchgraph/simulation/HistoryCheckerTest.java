@@ -24,12 +24,9 @@ import io.stitchgraph.simulation.History.TextEdge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test adds one defect to a correct history, and expects the oracle to name it. */
 class HistoryCheckerTest {
@@ -148,140 +145,11 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void reportsAbandonedUnbanThatUndoesLaterBan() {
-        var lateOutcome = new Outcome(40, 70, 3, 3, 5);
-        history.banWrites()
-                .add(new BanWrite(List.of("x"), true, OptionalLong.empty(), List.of(), new Outcome(50, 55, 3, 3, 4)));
-        history.banWrites()
-                .add(new BanWrite(List.of("x"), false, OptionalLong.empty(), List.of(), lateOutcome, "", 45, null));
-        bans.add(new StoredBan("x", false, 5));
-        assertViolation("no request explains the ban change at version=5");
-    }
-
-    @Test
-    void acceptsDelayedUnbanAfterItsPredecessorOnOneConnection() {
-        addDelayedUnban(new BanWrite.Origin(1, 1), new BanWrite.Origin(1, 2));
-        checkHistory();
-    }
-
-    @Test
-    void acceptsDelayedUnbanOnlyAfterFirstCopyOfBan() {
-        addDelayedUnban(new BanWrite.Origin(1, 3), new BanWrite.Origin(1, 2));
-        addCopyOfBan(new BanWrite.Origin(1, 4));
-        assertViolation("no request explains the ban change at version=5");
-
-        addCopyOfBan(new BanWrite.Origin(1, 1));
-        checkHistory();
-    }
-
-    /** The ban changes y, and not x, which is banned already. No version lies between priorVersion=3 and the copy's. */
-    @ParameterizedTest
-    @CsvSource({"x, 3, 1", "x, 3, 2", "y, 2, 1", "y, 2, 2"})
-    void reportsDelayedUnbanThatUndoesLaterCopyOfFailedPredecessor(String key, long priorVersion, long connectionId) {
-        var failure = new Outcome(50, 51, priorVersion, priorVersion, UNACKNOWLEDGED);
-        addUnbanAfterCopies(key, failure, connectionId, new Outcome(60, 65, 3, 3, 4));
-        assertViolation("no request explains the ban change at version=5");
-    }
-
-    @Test
-    void acceptsDelayedUnbanAfterFailedPredecessorThatMayHaveTakenEffect() {
-        addUnbanAfterCopies("x", new Outcome(50, 51, 2, 2, UNACKNOWLEDGED), 2, new Outcome(60, 65, 3, 3, 4));
-        checkHistory();
-    }
-
-    @Test
-    void acceptsDelayedUnbanAfterPausedPredecessorWhoseCopyFailedEarlier() {
-        addUnbanAfterCopies("y", new Outcome(50, 55, 3, 3, 4), 2, new Outcome(47, 48, 3, 3, UNACKNOWLEDGED));
-        checkHistory();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"y", "y x"})
-    void reportsUnbanAfterAcknowledgedDecision(String keys) {
-        List<String> keyList = List.of(keys.split(" "));
-        history.banWrites()
-                .add(new BanWrite(
-                        keyList,
-                        true,
-                        OptionalLong.of(2),
-                        List.of(),
-                        new Outcome(47, 48, 3, 3, 4),
-                        "key",
-                        Long.MAX_VALUE,
-                        new BanWrite.Origin(2, 6)));
-        history.banWrites()
-                .add(new BanWrite(
-                        keyList,
-                        true,
-                        OptionalLong.of(2),
-                        List.of(),
-                        new Outcome(50, 55, 4, 4, 5),
-                        "key",
-                        Long.MAX_VALUE,
-                        new BanWrite.Origin(1, 1)));
-        history.banWrites()
-                .add(new BanWrite(
-                        List.of("y"),
-                        false,
-                        OptionalLong.empty(),
-                        List.of(),
-                        new Outcome(50, 90, 4, 4, 6),
-                        "",
-                        45,
-                        new BanWrite.Origin(1, 5)));
-        bans.add(new StoredBan("y", true, 4));
-        bans.add(new StoredBan("y", false, 6));
-        assertViolation("no request explains the ban change at version=6");
-    }
-
-    /** One copy of a ban precedes the unban on connection 1, and the other is sent after the unban. */
-    private void addUnbanAfterCopies(String key, Outcome predecessor, long otherConnectionId, Outcome other) {
-        BiFunction<Outcome, BanWrite.Origin, BanWrite> createCopy = (outcome, origin) ->
-                new BanWrite(List.of(key), true, OptionalLong.of(2), List.of(), outcome, "key", Long.MAX_VALUE, origin);
-        history.banWrites().add(createCopy.apply(predecessor, new BanWrite.Origin(1, 1)));
-        history.banWrites().add(createCopy.apply(other, new BanWrite.Origin(otherConnectionId, 6)));
-        var outcome = new Outcome(50, 90, 3, 3, 5);
-        history.banWrites()
-                .add(new BanWrite(
-                        List.of(key),
-                        false,
-                        OptionalLong.empty(),
-                        List.of(),
-                        outcome,
-                        "",
-                        45,
-                        new BanWrite.Origin(1, 5)));
-        if (!key.equals("x")) {
-            bans.add(new StoredBan(key, true, 4));
-        }
-        bans.add(new StoredBan(key, false, 5));
-    }
-
-    @Test
-    void reportsDelayedUnbanThatUndoesItsSuccessor() {
-        addDelayedUnban(new BanWrite.Origin(1, 2), new BanWrite.Origin(1, 1));
-        assertViolation("no request explains the ban change at version=5");
-    }
-
-    @Test
-    void reportsDelayedUnbanThatUndoesBanOfOtherConnection() {
-        addDelayedUnban(new BanWrite.Origin(2, 1), new BanWrite.Origin(1, 2));
-        assertViolation("no request explains the ban change at version=5");
-    }
-
-    @Test
     void reportsSkipThatOnlyCopyOfEarlierRequestExplains() {
         for (long step : new long[] {4, 5}) {
             history.banWrites()
                     .add(new BanWrite(
-                            List.of("x"),
-                            true,
-                            OptionalLong.of(3),
-                            List.of(),
-                            createOutcome(step, step),
-                            "key",
-                            Long.MAX_VALUE,
-                            null));
+                            List.of("x"), true, OptionalLong.of(3), List.of(), createOutcome(step, step), "key"));
         }
         addUnbanBasedOn(4, List.of("x"), 6, 6);
         assertViolation("without a newer opposite request");
@@ -420,35 +288,6 @@ class HistoryCheckerTest {
     private void addBanWrite(boolean banned, long step, long version) {
         history.banWrites()
                 .add(new BanWrite(List.of("x"), banned, OptionalLong.empty(), List.of(), createOutcome(step, version)));
-    }
-
-    /** Adds an unban that takes effect after a ban, whose start time follows the unban's abandonTime. */
-    private void addDelayedUnban(BanWrite.Origin banOrigin, BanWrite.Origin unbanOrigin) {
-        addCopyOfBan(banOrigin);
-        history.banWrites()
-                .add(new BanWrite(
-                        List.of("x"),
-                        false,
-                        OptionalLong.empty(),
-                        List.of(),
-                        new Outcome(40, 70, 3, 3, 5),
-                        "",
-                        45,
-                        unbanOrigin));
-        bans.add(new StoredBan("x", false, 5));
-    }
-
-    private void addCopyOfBan(BanWrite.Origin banOrigin) {
-        history.banWrites()
-                .add(new BanWrite(
-                        List.of("x"),
-                        true,
-                        OptionalLong.empty(),
-                        List.of(),
-                        new Outcome(50, 55, 3, 3, 4),
-                        "key",
-                        Long.MAX_VALUE,
-                        banOrigin));
     }
 
     private void addUnbanBasedOn(long basedOnVersion, List<String> skippedKeys, long step, long version) {

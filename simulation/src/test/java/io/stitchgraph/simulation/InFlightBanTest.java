@@ -66,13 +66,7 @@ class InFlightBanTest {
     @ExpectedToFail(withExceptions = AssertionError.class, value = "a copy of a request is no new decision")
     void keepsUnbanInFlightWhoseRetryWasAcknowledged() {
         long firstVersion = writeBan(true);
-        var unban = new BanRequest(
-                List.of(key.getBytes(UTF_8)),
-                false,
-                OptionalLong.of(firstVersion),
-                "retried",
-                script.client.createBanSender(gatewayId),
-                null);
+        var unban = new BanRequest(List.of(key.getBytes(UTF_8)), false, OptionalLong.of(firstVersion), "retried", null);
         SourceExport changed = restoreCopyWithRequestInFlight(false, () -> sendRequest(unban));
         var export = new SourceExport(
                 "", changed.version(), true, true, changed.historyId(), changed.version(), List.of(firstVersion));
@@ -108,19 +102,21 @@ class InFlightBanTest {
     }
 
     private long writeBan(boolean banned) {
+        OptionalLong basedOnVersion = banned
+                ? OptionalLong.empty()
+                : OptionalLong.of(script.client
+                        .retryCall(() ->
+                                script.client.readComponents(gatewayId, List.of(key), ReadMode.FRESH, TIMEOUT_MILLIS))
+                        .stamp()
+                        .version());
         return script.client
-                .retryCall(() -> script.client.writeBans(gatewayId, List.of(key), banned, TIMEOUT_MILLIS))
+                .retryCall(
+                        () -> script.client.writeBans(gatewayId, List.of(key), banned, basedOnVersion, TIMEOUT_MILLIS))
                 .version();
     }
 
     private BanResult writeExportState(SourceExport export, boolean banned) {
-        var request = new BanRequest(
-                List.of(key.getBytes(UTF_8)),
-                banned,
-                OptionalLong.of(0),
-                "",
-                script.client.createBanSender(gatewayId),
-                export);
+        var request = new BanRequest(List.of(key.getBytes(UTF_8)), banned, OptionalLong.of(0), "", export);
         return script.client.retryCall(() -> sendRequest(request));
     }
 

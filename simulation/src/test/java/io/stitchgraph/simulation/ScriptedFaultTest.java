@@ -92,7 +92,7 @@ class ScriptedFaultTest {
     }
 
     @RepeatedTest(SEED_COUNT)
-    void timedOutBanInLogDoesNotUndoUnban() {
+    void timedOutBanInLogStaysOnlyIfUnbanReportsIt() {
         var script = new ScriptedCluster(seed, 9, 1);
         int gatewayId = script.findServerOutside(0);
         script.writeEdge(gatewayId, "a", "b");
@@ -104,7 +104,12 @@ class ScriptedFaultTest {
         Call<BanResult> unban = script.client.writeBans(gatewayId, List.of("a"), false, DEFAULT_TIMEOUT_MILLIS);
         script.runFor(Duration.ofMillis(100));
         script.cluster.getNetwork().healPartitions();
-        assertThat(script.client.waitForCall(unban).isSuccessful()).isTrue();
+        boolean isSkipped =
+                !script.client.waitForCall(unban).getResult().skippedKeys().isEmpty();
+        script.runFor(Duration.ofSeconds(3));
+        assertThat(script.readNode(gatewayId, "a").banned()).isEqualTo(isSkipped);
+
+        script.client.retryCall(() -> script.client.writeBans(gatewayId, List.of("a"), false, DEFAULT_TIMEOUT_MILLIS));
         script.runFor(Duration.ofSeconds(3));
         assertThat(script.readNode(gatewayId, "a").banned()).isFalse();
         script.recoverAndAudit();

@@ -90,8 +90,8 @@ class YieldingTest {
 
     @Test
     void reportsEachSkippedKeyOfASlicedBanOnce() {
-        List<String> keys = listKeys("key", 400);
-        List<String> bannedKeys = List.of("key:0", "key:399");
+        List<String> keys = listKeys("key", 1400);
+        List<String> bannedKeys = List.of("key:0", "key:1399");
         long staleVersion = script.writeEdge(0, "a", "b");
         script.client.retryCall(() -> script.client.writeBans(0, bannedKeys, true, DEFAULT_TIMEOUT_MILLIS));
         sendCheckAndWait(0, Duration.ofMillis(1));

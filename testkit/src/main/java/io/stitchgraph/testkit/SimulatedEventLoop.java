@@ -36,7 +36,6 @@ final class SimulatedEventLoop implements EventLoop {
     private long wakeNanos = Long.MAX_VALUE;
     private boolean isIterating;
     private boolean isPaused;
-    private long pauseStartNanos;
     private boolean isStopped;
 
     SimulatedEventLoop(
@@ -86,18 +85,11 @@ final class SimulatedEventLoop implements EventLoop {
         return isPaused;
     }
 
-    long getPausedNanos() {
-        return isPaused ? getNanoTime() - pauseStartNanos : 0;
-    }
-
     boolean isStopped() {
         return isStopped;
     }
 
     void setPaused(boolean paused) {
-        if (paused && !isPaused) {
-            pauseStartNanos = getNanoTime();
-        }
         isPaused = paused;
         if (!paused) {
             suspendedWorkers.forEach(worker -> scheduler.schedule(drawWakeNanos(), worker));

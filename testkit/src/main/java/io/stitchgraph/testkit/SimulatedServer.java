@@ -176,11 +176,6 @@ public final class SimulatedServer {
         getRunningProcess().loop.setPaused(true);
     }
 
-    /** Returns the duration of the current pause on this server's clock, or 0. */
-    public long getPausedNanos() {
-        return process == null ? 0 : process.loop.getPausedNanos();
-    }
-
     public void resume() {
         getRunningProcess().loop.setPaused(false);
     }

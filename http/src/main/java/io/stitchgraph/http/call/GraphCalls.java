@@ -5,12 +5,10 @@ import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
-import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -68,12 +66,7 @@ public final class GraphCalls {
 
     private void submitBans(ApiCall call, GraphRequests.BanWrite write, Consumer<BanResult> handler) {
         var request = new BanRequest(
-                write.keys(),
-                write.banned(),
-                write.basedOnVersion(),
-                write.idempotencyKey(),
-                new BanSender(),
-                write.export());
+                write.keys(), write.banned(), write.basedOnVersion(), write.idempotencyKey(), write.export());
         call.callService(callback -> service.writeBans(request, call.getRemainingMillis(), callback), handler);
     }
 
@@ -113,23 +106,5 @@ public final class GraphCalls {
 
     private static void reserveResults(ApiCall call, List<byte[]> keys) {
         call.getReservation().reserveBytes((long) keys.size() * RESULT_BYTES_PER_NODE);
-    }
-
-    /** A request without basedOnVersion is a ban, which applies whatever its client has done since. */
-    private static final class BanSender implements BanRequest.Sender {
-        @Override
-        public long getMaxAgeNanos() {
-            return 0;
-        }
-
-        @Override
-        public RequestOrigin getOrigin() {
-            return new RequestOrigin(0, 0);
-        }
-
-        @Override
-        public void confirmWaiting(Callback<Boolean> callback) {
-            callback.handleSuccess(true);
-        }
     }
 }

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What this server believes about the cluster. All of it may be out of date. Owned by the event loop. */
@@ -60,7 +59,6 @@ public final class ClusterView {
     private @Nullable ResourceExhaustion exhaustion;
     private int rootLeader;
     private long latestVersion;
-    private LongConsumer versionListener = _ -> {};
     private boolean isWarmingUp;
     private boolean isDraining;
 
@@ -438,15 +436,6 @@ public final class ClusterView {
     }
 
     public void observeVersion(long version) {
-        if (version > latestVersion) {
-            latestVersion = version;
-            versionListener.accept(version);
-        }
-    }
-
-    /** Sets the one listener, which gets the latest version now and after each change. */
-    public void watchLatestVersion(LongConsumer listener) {
-        versionListener = listener;
-        listener.accept(latestVersion);
+        latestVersion = Math.max(latestVersion, version);
     }
 }

@@ -2,7 +2,6 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
 import java.util.OptionalLong;
@@ -16,20 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param requestHash the same in all copies that a client sent of the request, or {@link #NO_REQUEST_HASH}
  * @param firstResolvedVersion a version older than any at which an attempt can have taken effect
  * @param resolvedVersion the oldest version at which a fact in targets was read
- * @param basedOnVersion the request's, or else the condition under which the gateway returns ticket
- * @param isDelayed true if basedOnVersion is that condition
  * @param ticket that of the last refusal, or {@link #NO_TICKET}
  * @param export null for a user's decision
  */
 public record BanGroupRequest(
         long writeId,
         long requestHash,
-        RequestOrigin origin,
         long firstResolvedVersion,
         long resolvedVersion,
         boolean banned,
         OptionalLong basedOnVersion,
-        boolean isDelayed,
         long ticket,
         List<Target> targets,
         @Nullable SourceExport export)
@@ -67,12 +62,10 @@ public record BanGroupRequest(
         return new BanGroupRequest(
                 reader.readLong(),
                 reader.readLong(),
-                new RequestOrigin(reader.readLong(), reader.readVarint()),
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readBoolean(),
                 reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty(),
-                reader.readBoolean(),
                 reader.readLong(),
                 reader.readList(in -> new Target(in.readBytes(), in.readBytes())),
                 reader.readBoolean() ? SourceExport.decode(reader) : null);
@@ -82,14 +75,11 @@ public record BanGroupRequest(
     public void encode(ByteWriter writer) {
         writer.writeLong(writeId)
                 .writeLong(requestHash)
-                .writeLong(origin.connectionId())
-                .writeVarint(origin.sequenceNumber())
                 .writeVarint(firstResolvedVersion)
                 .writeVarint(resolvedVersion);
         writer.writeBoolean(banned).writeBoolean(basedOnVersion.isPresent());
         basedOnVersion.ifPresent(writer::writeVarint);
-        writer.writeBoolean(isDelayed)
-                .writeLong(ticket)
+        writer.writeLong(ticket)
                 .writeList(
                         targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()))
                 .writeBoolean(export != null);

@@ -14,7 +14,6 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.api.PlacementChange;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
@@ -73,12 +72,10 @@ class MessageCodecTest {
                     new BanGroupRequest(
                             -5,
                             -9,
-                            new RequestOrigin(-11, 6),
                             3,
                             4,
                             true,
                             OptionalLong.of(2),
-                            true,
                             -7,
                             List.of(new BanGroupRequest.Target(new byte[] {65}, new byte[] {3})),
                             new SourceExport("a1", 18, true, false, HistoryId.parseText("7-5-16"), 5, List.of(4L)))),

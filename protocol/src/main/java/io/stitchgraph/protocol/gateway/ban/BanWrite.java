@@ -10,7 +10,6 @@ import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
@@ -45,8 +44,6 @@ public final class BanWrite extends Request<BanResult> {
     /** The index of each key in the request, which export refers to. Empty without export. */
     private final Map<ByteBuffer, Integer> keyIndexes;
 
-    private final RequestOrigin origin;
-    private final ArrivalOrder arrivalOrder;
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
     /** The parts that may have a position in their leader's queue. */
     private final Set<Part> queuedParts = new LinkedHashSet<>();
@@ -60,18 +57,15 @@ public final class BanWrite extends Request<BanResult> {
             List<byte[]> keys,
             BanRequest request,
             Map<ByteBuffer, Integer> keyIndexes,
-            ArrivalOrder arrivalOrder,
             Callback<BanResult> callback) {
         super(callback);
         this.services = services;
         this.keys = keys;
         this.keyIndexes = keyIndexes;
-        this.arrivalOrder = arrivalOrder;
         banned = request.banned();
         basedOnVersion = request.basedOnVersion();
         requestHash = hashRequest(request);
         export = request.export();
-        origin = request.sender().getOrigin();
     }
 
     /** The shards store it, so it must not change between releases. */
@@ -115,7 +109,7 @@ public final class BanWrite extends Request<BanResult> {
     /** An attempt without targets replaces a part's earlier one, which would otherwise block its keys until it expires. */
     @Override
     public void handleDone() {
-        queuedParts.forEach(part -> part.startCall(List.of(), BanGroupRequest.NO_TICKET, basedOnVersion));
+        queuedParts.forEach(part -> part.startCall(List.of(), BanGroupRequest.NO_TICKET));
     }
 
     /** An unused version 1 precedes every request, like version 0, so it is safe whichever history issued it. */
@@ -169,7 +163,7 @@ public final class BanWrite extends Request<BanResult> {
             resolvedVersion = WriteBatch.NO_LOOKUPS;
             pendingKeyCount = shardKeys.size();
             if (shardKeys.isEmpty()) {
-                sendAttempt(List.of(), BanGroupRequest.NO_TICKET, basedOnVersion);
+                sendAttempt(List.of(), BanGroupRequest.NO_TICKET);
             }
             services.lookups().findNodes(shardKeys, at, this);
         }
@@ -199,30 +193,28 @@ public final class BanWrite extends Request<BanResult> {
             resolvedTargets[index] = new BanGroupRequest.Target(key, change.toByteArray());
             if (--pendingKeyCount == 0) {
                 firstResolvedVersion = Math.min(firstResolvedVersion, resolvedVersion);
-                sendAttempt(Arrays.asList(resolvedTargets), BanGroupRequest.NO_TICKET, basedOnVersion);
+                sendAttempt(Arrays.asList(resolvedTargets), BanGroupRequest.NO_TICKET);
             }
         }
 
-        private void sendAttempt(List<BanGroupRequest.Target> targets, long ticket, OptionalLong condition) {
+        private void sendAttempt(List<BanGroupRequest.Target> targets, long ticket) {
             // After a pause of this process, a response can be handled before the timer that fails the request.
             if (computeRemainingNanos(services.context().getNanoTime()) <= 0) {
                 failForTimeout();
                 return;
             }
             queuedParts.add(this);
-            startCall(targets, ticket, condition);
+            startCall(targets, ticket);
         }
 
-        private void startCall(List<BanGroupRequest.Target> targets, long ticket, OptionalLong condition) {
+        private void startCall(List<BanGroupRequest.Target> targets, long ticket) {
             var attempt = new BanGroupRequest(
                     writeId,
                     requestHash,
-                    origin,
                     firstResolvedVersion,
                     resolvedVersion,
                     banned,
-                    condition,
-                    basedOnVersion.isEmpty() && condition.isPresent(),
+                    basedOnVersion,
                     ticket,
                     targets,
                     export == null
@@ -249,26 +241,15 @@ public final class BanWrite extends Request<BanResult> {
         }
 
         private void handleRefusal(List<BanGroupRequest.Target> targets, BanGroupRequest.Refusal refusal) {
-            if (basedOnVersion.isEmpty() && refusal.skippedIndexes().isEmpty()) {
-                arrivalOrder.confirmPosition(
-                        BanWrite.this, condition -> sendAttempt(targets, refusal.ticket(), condition));
-            } else if (basedOnVersion.isEmpty()) {
-                fail(
-                        ErrorCode.UNAVAILABLE,
-                        "the request was delayed, and a request for banned=" + !banned
-                                + " that may be newer took effect for one of its nodes; repeat it to override that one");
-            } else {
-                refusal.skippedIndexes()
-                        .forEach(index -> skippedKeys.add(
-                                ByteBuffer.wrap(targets.get(index).key())));
-                // An attempt without targets is still logged, so that the request gets a fresh version.
-                sendAttempt(
-                        targets.stream()
-                                .filter(target -> !skippedKeys.contains(ByteBuffer.wrap(target.key())))
-                                .toList(),
-                        refusal.ticket(),
-                        basedOnVersion);
-            }
+            refusal.skippedIndexes()
+                    .forEach(index ->
+                            skippedKeys.add(ByteBuffer.wrap(targets.get(index).key())));
+            // An attempt without targets is still logged, so that the request gets a fresh version.
+            sendAttempt(
+                    targets.stream()
+                            .filter(target -> !skippedKeys.contains(ByteBuffer.wrap(target.key())))
+                            .toList(),
+                    refusal.ticket());
         }
     }
 }

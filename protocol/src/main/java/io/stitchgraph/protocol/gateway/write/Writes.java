@@ -7,9 +7,7 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.gateway.ban.ArrivalOrder;
 import io.stitchgraph.protocol.gateway.ban.BanWrite;
-import io.stitchgraph.protocol.gateway.ban.VersionTimeline;
 import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.call.CheckActivity;
 import io.stitchgraph.protocol.gateway.call.Request;
@@ -28,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * Admits the writes of one gateway. Checks have a limit of their own, so that no other write can displace them. Checks
- * and ordinary batches, also of bans without basedOnVersion, start at once, and all other writes are sliced. Owned by the event loop.
+ * and ordinary batches, also of bans, start at once, and all other writes are sliced. Owned by the event loop.
  */
 public final class Writes {
     private static final int MAX_ORDINARY_BATCH_EDGES = 1000;
@@ -49,7 +47,6 @@ public final class Writes {
     private final RepeatFinder repeats;
     private final Admission checks;
     private final Admission batches;
-    private final VersionTimeline timeline = new VersionTimeline();
 
     public Writes(Services services, RepeatFinder repeats) {
         this.services = services;
@@ -58,7 +55,6 @@ public final class Writes {
         appends = new Appends(context, services.dispatcher());
         checks = new Admission(context, "writes");
         batches = new Admission(context, "writes");
-        context.view().watchLatestVersion(version -> timeline.addVersion(version, context.getNanoTime()));
     }
 
     public long getCostInFlight() {
@@ -111,7 +107,6 @@ public final class Writes {
         if (refuseForExhaustion(true, keys.size(), callback)) {
             return;
         }
-        var arrivalOrder = new ArrivalOrder(context, timeline, request.sender(), timeoutMillis);
         Map<ByteBuffer, Integer> keyIndexes = request.export() == null
                 ? Map.of()
                 : IntStream.range(0, keys.size())
@@ -126,11 +121,8 @@ public final class Writes {
                         .toList(),
                 request,
                 keyIndexes,
-                arrivalOrder,
                 onResult);
-        // While it waits for its position, a later opposite request can overtake it, which makes it fail.
-        boolean startsAtOnce = request.basedOnVersion().isEmpty() && keys.size() <= MAX_ORDINARY_BATCH_EDGES;
-        Request<BanResult> write = startsAtOnce
+        Request<BanResult> write = keys.size() <= MAX_ORDINARY_BATCH_EDGES
                 ? createWrite.apply(keys, callback)
                 : new SlicedRequest<byte[], BanResult>(
                         context,

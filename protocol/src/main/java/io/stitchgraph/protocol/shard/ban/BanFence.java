@@ -50,12 +50,6 @@ public final class BanFence {
         }
     }
 
-    /** Returns true if writeId is known to have taken effect at version. */
-    public boolean hasVersion(long writeId, long version) {
-        Long writeVersion = versionsByWriteId.get(writeId);
-        return writeVersion != null && writeVersion == version;
-    }
-
     /** Returns true if no earlier attempt of write is pending or has taken effect, and otherwise answers caller. */
     public boolean admitWrite(BanGroupRequest write, Caller caller) {
         Long version = versionsByWriteId.get(write.writeId());

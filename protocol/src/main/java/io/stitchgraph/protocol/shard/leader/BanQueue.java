@@ -26,7 +26,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -45,9 +44,6 @@ import org.jspecify.annotations.Nullable;
  *   <li>A write is decided only after its gateway has returned the ticket of its position in
  *       the queue. That proves that the request had not failed when it got that position, so a request that begins
  *       after its failure is decided later.
- *   <li>Before a delayed write without the client's basedOnVersion fails for an opposite request, it is <em>parked</em>: it will write nothing and blocks nobody. If another request for
- *       its state takes effect meanwhile, after every earlier write of its keys, it succeeds with that version.
- *   <li>A delayed write does not fail for its predecessors on its own connection.
  *   <li>A copy of a request is no decision for a key that has the request's receipt. Two copies share no round.
  * </ul>
  */
@@ -60,22 +56,12 @@ final class BanQueue {
 
     private static final long RETRY_NANOS = 50 * MILLISECOND;
 
-    private static final long PARK_NANOS = 1000 * MILLISECOND;
-    /** Each round reads the keys of the parked writes again. */
-    private static final int MAX_PARKED_KEY_COUNT = 64;
-
-    /** The origin caches of all shards together take this fraction of one leader's queue limit. */
-    private static final int ORIGIN_CACHE_DIVISOR = 4;
-
     /** What later writes of a round may do with a key that an earlier one names. */
     private enum Lock {
         BAN,
         UNBAN,
         EXCLUSIVE
     }
-
-    /** The decisions for a write's keys when it was parked, and the refusal that it gets at endNanos. */
-    private record Parking(List<BanRecord> decisions, BanGroupRequest.Refusal refusal, long endNanos) {}
 
     private static final class Waiter {
         final BanGroupRequest write;
@@ -85,15 +71,10 @@ final class BanQueue {
 
         final long byteCount;
         Caller caller;
-        OptionalLong basedOnVersion;
-        boolean isDelayed;
         /** The ticket that the gateway has yet to return, or NO_TICKET. */
         long ticket;
 
         long lastCallNanos;
-
-        @Nullable
-        Parking parking;
 
         Waiter(BanGroupRequest write, Caller caller, long ticket) {
             this.write = write;
@@ -102,7 +83,6 @@ final class BanQueue {
             keys = write.targets().stream()
                     .map(target -> ByteBuffer.wrap(target.key()))
                     .toList();
-            basedOnVersion = write.basedOnVersion();
             receiptKeys = write.requestHash() == BanGroupRequest.NO_REQUEST_HASH
                     ? List.of()
                     : write.targets().stream()
@@ -135,7 +115,6 @@ final class BanQueue {
     private final RootLink rootLink;
     private final BiConsumer<Caller, WriteBatch> appendWrite;
     private final CoalescingTask roundTask;
-    private final BanOriginCache originCache;
     /** By writeId, in the order of arrival. */
     private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
     /** The decided writes that the log does not have yet. */
@@ -161,11 +140,6 @@ final class BanQueue {
         this.rootLink = rootLink;
         this.appendWrite = appendWrite;
         roundTask = new CoalescingTask(context, this::startRound);
-        originCache = new BanOriginCache(
-                log.getBanFence(),
-                context.getMaxQueueBytes()
-                        / ORIGIN_CACHE_DIVISOR
-                        / context.settings().shardCount());
     }
 
     boolean isEmpty() {
@@ -219,8 +193,6 @@ final class BanQueue {
         } else if (write.ticket() == waiter.ticket) {
             waiter.ticket = BanGroupRequest.NO_TICKET;
             waiter.caller = caller;
-            waiter.basedOnVersion = write.basedOnVersion();
-            waiter.isDelayed = write.isDelayed();
         } else {
             new BanGroupRequest.Refusal(waiter.ticket, List.of()).sendTo(caller);
         }
@@ -313,24 +285,15 @@ final class BanQueue {
             List<BanRecord> previous = waiter.keys.stream()
                     .map(key -> decisions.getOrDefault(key, BanRecord.NONE))
                     .toList();
-            if (waiter.parking != null) {
-                checkParkedWrite(waiter, waiter.parking, previous, locks);
-                continue;
-            }
             boolean banned = waiter.write.banned();
-            long basedOnVersion = waiter.basedOnVersion.orElse(Long.MAX_VALUE);
+            long basedOnVersion = waiter.write.basedOnVersion().orElse(Long.MAX_VALUE);
             List<Integer> skippedIndexes = IntStream.range(0, previous.size())
                     .filter(index -> isBlocked(waiter, index, previous.get(index), basedOnVersion, historyId))
                     .boxed()
                     .toList();
             if (!skippedIndexes.isEmpty()) {
-                var refusal = new BanGroupRequest.Refusal(BanGroupRequest.NO_TICKET, skippedIndexes);
-                if (waiter.isDelayed && previous.size() <= MAX_PARKED_KEY_COUNT) {
-                    waiter.parking = new Parking(previous, refusal, context.getNanoTime() + PARK_NANOS);
-                } else {
-                    removeWaiter(waiter);
-                    refusal.sendTo(waiter.caller);
-                }
+                removeWaiter(waiter);
+                new BanGroupRequest.Refusal(BanGroupRequest.NO_TICKET, skippedIndexes).sendTo(waiter.caller);
                 continue;
             }
             Lock lock = banned ? Lock.BAN : Lock.UNBAN;
@@ -338,14 +301,6 @@ final class BanQueue {
                     && waiter.keys.stream().allMatch(key -> locks.getOrDefault(key, lock) == lock)
                     && waiter.receiptKeys.stream().noneMatch(locks::containsKey);
             for (int index = 0; index < previous.size(); index++) {
-                if (isAdmitted && locks.containsKey(waiter.keys.get(index))) {
-                    originCache.removeDecision(waiter.keys.get(index), banned);
-                } else if (isAdmitted && !waiter.isCopy(index, decisions)) {
-                    originCache.addDecision(
-                            waiter.write,
-                            waiter.keys.get(index),
-                            previous.get(index).mergeLiveRequests());
-                }
                 boolean isExclusive = !isAdmitted || previous.get(index).isBanned() != banned;
                 locks.merge(
                         waiter.keys.get(index),
@@ -366,41 +321,8 @@ final class BanQueue {
             Waiter waiter, int index, BanRecord stored, long basedOnVersion, @Nullable HistoryId historyId) {
         boolean banned = waiter.write.banned();
         SourceExport export = waiter.write.export();
-        return waiter.isDelayed
-                ? originCache.findBaseVersion(
-                                waiter.write.origin(), waiter.keys.get(index), !banned, stored.mergeLiveRequests())
-                        > basedOnVersion
-                : stored.blocksRequest(
-                        banned,
-                        basedOnVersion,
-                        export == null ? null : export.selectKeys(IntStream.of(index)),
-                        historyId);
-    }
-
-    /**
-     * A decision that is newer than the parking was made while the request ran, so its version is fresh for that request. It
-     * must also be the key's last, with no earlier write still to come: the write then succeeds where it would change nothing.
-     */
-    private void checkParkedWrite(
-            Waiter waiter, Parking parking, List<BanRecord> current, Map<ByteBuffer, Lock> locks) {
-        boolean banned = waiter.write.banned();
-        if (IntStream.range(0, current.size())
-                .allMatch(index -> !locks.containsKey(waiter.keys.get(index))
-                        && current.get(index).isBanned() == banned
-                        && current.get(index).decision().getVersion(banned)
-                                > parking.decisions().get(index).decision().getVersion(banned))) {
-            removeWaiter(waiter);
-            waiter.keys.forEach(key -> originCache.removeDecision(key, banned));
-            waiter.caller.sendResult(
-                    current.stream()
-                            .mapToLong(decision -> decision.decision().getVersion(banned))
-                            .max()
-                            .orElseThrow(),
-                    Bytes.EMPTY);
-        } else if (context.getNanoTime() - parking.endNanos() >= 0) {
-            removeWaiter(waiter);
-            parking.refusal().sendTo(waiter.caller);
-        }
+        return stored.blocksRequest(
+                banned, basedOnVersion, export == null ? null : export.selectKeys(IntStream.of(index)), historyId);
     }
 
     private WriteBatch createBatch(Waiter waiter, List<BanRecord> previous, Map<ByteBuffer, BanRecord> decisions) {
@@ -422,7 +344,8 @@ final class BanQueue {
         }
         SourceExport export = write.export();
         return new WriteBatch(
-                changes.getLength() == 0 ? WriteBatch.NO_LOOKUPS : write.resolvedVersion(),
+                // A write that changes nothing rests on the nodes' states too, so it can expire like any other.
+                write.resolvedVersion(),
                 Bytes.wrap(changes),
                 Bytes.EMPTY,
                 new WriteBatch.BanWrite(

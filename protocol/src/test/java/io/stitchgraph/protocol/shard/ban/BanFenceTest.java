@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.shard.ban;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.Platform;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
@@ -50,12 +49,10 @@ class BanFenceTest {
         var write = new BanGroupRequest(
                 writeId,
                 BanGroupRequest.NO_REQUEST_HASH,
-                new RequestOrigin(writeId, 1),
                 firstResolvedVersion,
                 7,
                 true,
                 OptionalLong.empty(),
-                false,
                 BanGroupRequest.NO_TICKET,
                 List.of(),
                 null);

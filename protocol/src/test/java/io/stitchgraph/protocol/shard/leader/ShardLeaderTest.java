@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.cluster.RecordingReplica;
 import io.stitchgraph.protocol.cluster.RecordingServer;
 import io.stitchgraph.protocol.cluster.RecordingServer.Sent;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.Test;
 
 class ShardLeaderTest {
     private static final int GATEWAY_ID = 5;
+    private static final long BAN_RESOLVED_VERSION = 5;
     private static final long TERM = RecordingReplica.TERM;
 
     private final RecordingServer server = new RecordingServer(0, 6, 100, 100);
@@ -141,6 +141,18 @@ class ShardLeaderTest {
     }
 
     @Test
+    void reportsResolvedVersionOfBanWriteThatChangesNothing() {
+        sendBanAttempt(9, 1, BanGroupRequest.NO_TICKET, false, "key");
+        sendBanAttempt(9, 2, takeTicket(), false, "key");
+        server.runForMillis(20);
+        commitEntry();
+
+        assertThat(takeReports())
+                .extracting(report -> report.changes().length(), Report::resolvedVersion)
+                .containsExactly(tuple(0, BAN_RESOLVED_VERSION));
+    }
+
+    @Test
     void letsNoBanWriteOvertakeAnEarlierOneForTheSameState() {
         sendBanAttempt(8, 1, BanGroupRequest.NO_TICKET, "key");
         long firstTicket = takeTicket();
@@ -215,18 +227,20 @@ class ShardLeaderTest {
     }
 
     private void sendBanAttempt(long writeId, long callId, long ticket, String... keys) {
+        sendBanAttempt(writeId, callId, ticket, true, keys);
+    }
+
+    private void sendBanAttempt(long writeId, long callId, long ticket, boolean banned, String... keys) {
         List<BanGroupRequest.Target> targets = Stream.of(keys)
                 .map(key -> new BanGroupRequest.Target(key.getBytes(UTF_8), new byte[] {1}))
                 .toList();
         var attempt = new BanGroupRequest(
                 writeId,
                 BanGroupRequest.NO_REQUEST_HASH,
-                new RequestOrigin(writeId, 1),
                 0,
-                0,
-                true,
+                BAN_RESOLVED_VERSION,
+                banned,
                 OptionalLong.of(0),
-                false,
                 ticket,
                 targets,
                 null);
