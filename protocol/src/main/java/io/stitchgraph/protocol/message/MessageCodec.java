@@ -48,6 +48,8 @@ public final class MessageCodec {
             new Type<>(21, RecoveryCheckMessage.Assignments.class, RecoveryCheckMessage.Assignments::decode),
             new Type<>(22, RecoveryCheckMessage.FetchPositions.class, RecoveryCheckMessage.FetchPositions::decode),
             new Type<>(23, RecoveryCheckMessage.Positions.class, RecoveryCheckMessage.Positions::decode),
+            new Type<>(31, RecoveryCheckMessage.TermQuery.class, RecoveryCheckMessage.TermQuery::decode),
+            new Type<>(32, RecoveryCheckMessage.TermAnswer.class, RecoveryCheckMessage.TermAnswer::decode),
             new Type<>(24, ReadVersionMessage.Query.class, ReadVersionMessage.Query::decode),
             new Type<>(25, ReadVersionMessage.Vote.class, ReadVersionMessage.Vote::decode),
             new Type<>(26, ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode),

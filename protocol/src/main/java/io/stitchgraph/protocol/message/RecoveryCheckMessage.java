@@ -5,7 +5,7 @@ import io.stitchgraph.platform.ByteWriter;
 import java.util.Collection;
 import java.util.List;
 
-/** The messages with which a leader checks, after a recovery, that its log lacks nothing that took effect. */
+/** The messages with which a leader checks that its log lacks nothing that took effect. */
 public sealed interface RecoveryCheckMessage extends Message {
     /** Tells a server why a group accepts no writes. It expires unless it is repeated. */
     record Suspension(int groupId, String reason) implements RecoveryCheckMessage {
@@ -19,7 +19,7 @@ public sealed interface RecoveryCheckMessage extends Message {
         }
     }
 
-    /** Asks the root's leader for {@link Outcomes}. */
+    /** Asks the root's leader for {@link Assignments}. */
     record FetchAssignments(int shardId) implements RecoveryCheckMessage {
         static FetchAssignments decode(ByteReader reader) {
             return new FetchAssignments(reader.readVarint32());
@@ -41,6 +41,29 @@ public sealed interface RecoveryCheckMessage extends Message {
         public void encode(ByteWriter writer) {
             update.encode(writer);
             writer.writeVarint(trimmedVersion);
+        }
+    }
+
+    /** Asks a shard's voter for its term. A verified voter returns a {@link TermAnswer}. */
+    record TermQuery(int shardId, long nonce) implements RecoveryCheckMessage {
+        static TermQuery decode(ByteReader reader) {
+            return new TermQuery(reader.readVarint32(), reader.readLong());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeLong(nonce);
+        }
+    }
+
+    record TermAnswer(int shardId, long nonce, long term) implements RecoveryCheckMessage {
+        static TermAnswer decode(ByteReader reader) {
+            return new TermAnswer(reader.readVarint32(), reader.readLong(), reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeLong(nonce).writeVarint(term);
         }
     }
 

@@ -39,7 +39,6 @@ import io.stitchgraph.protocol.shard.recovery.ShardRecoveryCheck;
 import io.stitchgraph.protocol.shard.recovery.ShardSupervisor;
 import io.stitchgraph.protocol.shard.recovery.WitnessClient;
 import io.stitchgraph.protocol.shard.stage.ShardStages;
-import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
@@ -83,7 +82,7 @@ public final class ShardReplica implements StateMachine {
     private boolean isClosed;
 
     /** The first term in which this replica's recovery check failed, or 0. */
-    private long firstFailedAuditTerm;
+    private long firstFailedCheckTerm;
 
     /** historyDirectory is called on historyWorker. */
     public ShardReplica(
@@ -301,7 +300,10 @@ public final class ShardReplica implements StateMachine {
     }
 
     public void handleUpdate(ShardUpdate update) {
-        if (leadership != null) {
+        if (leadership != null && ShardRecoveryCheck.contradictsLog(update, log)) {
+            // Either this leader is deposed, or an earlier one has reported a lost entry after this one's check.
+            startRecoveryCheck();
+        } else if (leadership != null) {
             leadership.leader().handleAssignments(update);
         }
         follower.handlePushedUpdate(update);
@@ -349,6 +351,18 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
+    public void handleTermQuery(int senderId, RecoveryCheckMessage.TermQuery query) {
+        if (replica.isVerified()) {
+            context.send(senderId, new RecoveryCheckMessage.TermAnswer(shardId, query.nonce(), replica.getTerm()));
+        }
+    }
+
+    public void handleTermAnswer(int senderId, RecoveryCheckMessage.TermAnswer answer) {
+        if (recoveryCheck != null) {
+            recoveryCheck.handleTermAnswer(senderId, answer);
+        }
+    }
+
     public void handleWitnessMessage(WitnessMessage message) {
         witnessClient.handleMessage(message);
     }
@@ -377,6 +391,8 @@ public final class ShardReplica implements StateMachine {
         if (leadership != null) {
             leadership.leader().restartReports();
             leadership.supervisor().superviseSoon();
+        } else if (recoveryCheck != null) {
+            recoveryCheck.handleRootRouteChange();
         }
     }
 
@@ -438,20 +454,15 @@ public final class ShardReplica implements StateMachine {
             stopLeading();
         }
         if (leadership == null && replica.isLeader() && log.isRestored()) {
-            if (replica.getRecovery() != Recovery.NONE) {
-                edgeComparison.startIfDue();
-                recoveryCheck = new ShardRecoveryCheck(
-                        context,
-                        shardId,
-                        log,
-                        follower,
-                        replica.getRecovery(),
-                        this::startLeading,
-                        this::handleFailedAudit);
-            } else {
-                startLeading();
-            }
+            startRecoveryCheck();
         }
+    }
+
+    private void startRecoveryCheck() {
+        stopLeading();
+        edgeComparison.startIfDue();
+        recoveryCheck = new ShardRecoveryCheck(
+                context, shardId, replica, log, follower, this::startLeading, this::handleFailedCheck);
     }
 
     /** Either recovery check ends the need for the {@link EdgeComparison}, so both wait for it, but not for a stalled disk. */
@@ -468,7 +479,9 @@ public final class ShardReplica implements StateMachine {
     private void runAsLeader(Caller caller, Consumer<ShardLeader> task) {
         if (leadership != null && replica.isLeader() && leadership.leader().getTerm() == replica.getTerm()) {
             task.accept(leadership.leader());
-        } else {
+        } else if (recoveryCheck != null && recoveryCheck.awaitsOnlyRoot() && rootLink.isRootUnavailable()) {
+            caller.sendStatus(CallResponse.Status.ROOT_UNAVAILABLE, 0);
+        } else if (recoveryCheck == null || !recoveryCheck.holdCall(caller, () -> runAsLeader(caller, task))) {
             caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
         }
     }
@@ -477,22 +490,22 @@ public final class ShardReplica implements StateMachine {
      * The checkpoint here may be a misplaced one that no later entry has revealed yet, so another voter repeats the recovery check.
      * Each replica gives way in only one term, so a group that has lost writes keeps a leader.
      */
-    private void handleFailedAudit() {
-        if (firstFailedAuditTerm == 0) {
-            firstFailedAuditTerm = replica.getTerm();
+    private void handleFailedCheck() {
+        if (firstFailedCheckTerm == 0) {
+            firstFailedCheckTerm = replica.getTerm();
         }
-        if (replica.getTerm() == firstFailedAuditTerm) {
+        if (replica.getTerm() == firstFailedCheckTerm) {
             replica.getVoters().forEach(replica::transferLeadership);
         }
     }
 
     private SalvageScan.@Nullable Snapshot findSalvageSnapshot() {
-        if (leadership != null && replica.isLeader()) {
+        boolean isLogTrusted =
+                recoveryCheck == null ? leadership != null : recoveryCheck.awaitsOnlyRoot() && isRootSuspended();
+        if (isLogTrusted && replica.isLeader()) {
             return new SalvageScan.Snapshot(replica.getTerm(), getVersion(), /* hasEveryBan= */ false);
         }
-        return recoveryCheck != null && replica.isLeader()
-                ? recoveryCheck.findSalvageSnapshot(replica.getTerm())
-                : null;
+        return recoveryCheck != null && replica.isLeader() ? recoveryCheck.findSalvageSnapshot() : null;
     }
 
     private boolean isRootSuspended() {

@@ -48,6 +48,14 @@ public final class ShardRoutes {
                 RecoveryCheckMessage.Assignments.class,
                 answer -> answer.update().shardId(),
                 (shard, _, answer) -> shard.handleFetchedAssignments(answer));
+        addHandler(
+                RecoveryCheckMessage.TermQuery.class,
+                RecoveryCheckMessage.TermQuery::shardId,
+                ShardReplica::handleTermQuery);
+        addHandler(
+                RecoveryCheckMessage.TermAnswer.class,
+                RecoveryCheckMessage.TermAnswer::shardId,
+                ShardReplica::handleTermAnswer);
         router.addCallHandler(GroupRequest.class, (caller, shardId, request) -> {
             ShardReplica shard = servingShards.apply(shardId);
             if (shard == null) {

@@ -4,6 +4,8 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage.HistoryProgress;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -11,21 +13,30 @@ import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
 import io.stitchgraph.protocol.shard.label.LabelStore;
+import io.stitchgraph.protocol.shard.log.ShardEntry;
 import io.stitchgraph.protocol.shard.log.ShardLog;
 import io.stitchgraph.protocol.shard.read.SalvageScan;
 import io.stitchgraph.replication.Recovery;
+import io.stitchgraph.replication.Replica;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a shard's leader after a {@link Recovery} from writing until its log is known to hold every entry that the root
- * has versioned, and a replica to serve every delta that the root has dropped. If the log falls short, the shard stays
- * read-only, and every server is told why. The log then gets no entry, so each later leader repeats the recovery check. Owned by
- * the event loop.
+ * Keeps each new leader of a shard from writing until its log is known to hold every entry that the root has versioned.
+ * After a {@link Recovery}, a replica must also serve every delta that the root has dropped. Owned by the event loop.
+ *
+ * <p>A current leader has every committed entry, and the root versions only committed entries, so a cut beyond its log
+ * proves a loss. A deposed leader can see the same mismatch. The check therefore fails only once a majority of the voters
+ * has stated, after the root's answer, that it is in no later term. The shard then stays read-only, and every server is
+ * told why.
  */
 public final class ShardRecoveryCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardRecoveryCheck.class);
@@ -37,6 +48,8 @@ public final class ShardRecoveryCheck {
     /** Enough for every running replica to report its delta history. */
     private static final int HISTORY_ROUND_COUNT = 10;
 
+    private record HeldCall(Caller caller, Runnable retry) {}
+
     private final ServerContext context;
     private final int shardId;
     private final ShardLog log;
@@ -45,11 +58,23 @@ public final class ShardRecoveryCheck {
     private final Runnable onPassed;
     private final Runnable onFailed;
     private final CoalescingTask task;
-    private final boolean isForced;
+    private final Replica replica;
+    private final long term;
+    private final Recovery recovery;
 
     /** The last report of each replica. */
     private final Map<Integer, HistoryProgress> progressByServer = new HashMap<>();
 
+    /** The voters that were in no later term after the root's cut had exceeded the log. */
+    private final Set<Integer> confirmingVoterIds = new HashSet<>();
+
+    /** Identifies the queries that followed that answer of the root, or is 0 if there was none. */
+    private long mismatchNonce;
+
+    /** The calls of the first round, so the period bounds their number. */
+    private final List<HeldCall> heldCalls = new ArrayList<>();
+
+    private int roundCount;
     private boolean hasFailed;
     private int failedRoundCount;
 
@@ -65,12 +90,14 @@ public final class ShardRecoveryCheck {
     public ShardRecoveryCheck(
             ServerContext context,
             int shardId,
+            Replica replica,
             ShardLog log,
             DeltaFollower follower,
-            Recovery recovery,
             Runnable onPassed,
             Runnable onFailed) {
-        isForced = recovery == Recovery.FORCED;
+        this.replica = replica;
+        term = replica.getTerm();
+        recovery = replica.getRecovery();
         this.context = context;
         this.shardId = shardId;
         this.log = log;
@@ -82,8 +109,62 @@ public final class ShardRecoveryCheck {
         task.runSoon();
     }
 
+    /** Returns true if update shows that the root has versioned an entry which log lacks. */
+    public static boolean contradictsLog(ShardUpdate update, ShardLog log) {
+        for (VersionAssignment assignment : update.assignments()) {
+            if (assignment.toIndex() > log.getCutIndex() && !hasEndOf(assignment, log)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasEndOf(VersionAssignment assignment, ShardLog log) {
+        for (ShardEntry entry : log.getUnversionedEntries()) {
+            if (entry.index() >= assignment.toIndex()) {
+                return entry.isEndOf(assignment);
+            }
+        }
+        return false;
+    }
+
+    /** Returns true if there is no sign of a loss, and only the root's answer is missing. */
+    public boolean awaitsOnlyRoot() {
+        return recovery == Recovery.NONE && mismatchNonce == 0;
+    }
+
+    /** Returns true if the call waits for the root's answer, and then for retry. A refusal would cost the gateway's backoff. */
+    public boolean holdCall(Caller caller, Runnable retry) {
+        if (!awaitsOnlyRoot() || roundCount > 1) {
+            return false;
+        }
+        heldCalls.add(new HeldCall(caller, retry));
+        return true;
+    }
+
+    /** The root's earlier leader may have lost the request. */
+    public void handleRootRouteChange() {
+        if (awaitsOnlyRoot()) {
+            task.runSoon();
+        }
+    }
+
+    public void handleTermAnswer(int senderId, RecoveryCheckMessage.TermAnswer answer) {
+        if (hasFailed || answer.nonce() != mismatchNonce || answer.term() > term) {
+            return;
+        }
+        confirmingVoterIds.add(senderId);
+        List<Integer> voterIds = replica.getVoters();
+        if (voterIds.stream().filter(confirmingVoterIds::contains).count() > voterIds.size() / 2) {
+            hasFailed = true;
+            LOGGER.error("{}", describeLoss());
+            task.runSoon();
+        }
+    }
+
     public void close() {
         task.close();
+        refuseHeldCalls();
     }
 
     public void handleHistoryProgress(int senderId, HistoryProgress progress) {
@@ -91,7 +172,7 @@ public final class ShardRecoveryCheck {
     }
 
     /** Returns null until the shard is suspended, and the labels have every delta that a replica or the root can add. */
-    public SalvageScan.@Nullable Snapshot findSalvageSnapshot(long term) {
+    public SalvageScan.@Nullable Snapshot findSalvageSnapshot() {
         if (Math.max(failedRoundCount, shortHistoryRoundCount) < HISTORY_ROUND_COUNT
                 || !progressByServer.values().stream().allMatch(HistoryProgress::isLoaded)) {
             return null;
@@ -107,22 +188,25 @@ public final class ShardRecoveryCheck {
     }
 
     public void handleAssignments(ShardUpdate update, long trimmedVersion) {
-        if (hasFailed) {
+        if (mismatchNonce != 0) {
             return;
         }
         rootVersion = update.version();
         rootTrimmedVersion = trimmedVersion;
         long cutIndex = log.getCutIndex();
         for (VersionAssignment assignment : update.assignments()) {
-            if (assignment.fromIndex() == cutIndex
-                    && log.getUnversionedEntries().stream().anyMatch(entry -> entry.isEndOf(assignment))) {
+            if (assignment.fromIndex() == cutIndex && hasEndOf(assignment, log)) {
                 cutIndex = assignment.toIndex();
             }
         }
         if (cutIndex < update.cutIndex()) {
-            hasFailed = true;
-            LOGGER.error("{}", describeLoss());
+            mismatchNonce = context.platform().random().nextLong() | 1;
             task.runSoon();
+        } else if (recovery == Recovery.NONE) {
+            List<HeldCall> calls = List.copyOf(heldCalls);
+            heldCalls.clear();
+            onPassed.run();
+            calls.forEach(call -> call.retry().run());
         } else if (findNewestHistoryVersion(HistoryProgress::servesDeltas) >= trimmedVersion) {
             LOGGER.info("shard {} has recovered, and has every write that the root knows of", shardId);
             onPassed.run();
@@ -141,11 +225,23 @@ public final class ShardRecoveryCheck {
                 .reduce(labels.getVersion(), Math::max);
     }
 
+    private void refuseHeldCalls() {
+        heldCalls.forEach(call -> call.caller().sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId()));
+        heldCalls.clear();
+    }
+
     private void sendMessages() {
+        if (++roundCount > 1) {
+            refuseHeldCalls();
+        }
         if (hasFailed) {
             context.sendToAllServers(new RecoveryCheckMessage.Suspension(shardId, describeLoss()));
             failedRoundCount++;
             onFailed.run();
+        } else if (mismatchNonce != 0) {
+            replica.getVoters()
+                    .forEach(serverId ->
+                            context.send(serverId, new RecoveryCheckMessage.TermQuery(shardId, mismatchNonce)));
         } else {
             context.view()
                     .getHosts(Placement.ROOT)
@@ -158,7 +254,7 @@ public final class ShardRecoveryCheck {
     }
 
     private String describeLoss() {
-        String loss = isForced
+        String loss = recovery == Recovery.FORCED
                 ? "lost acknowledged writes in a forced verification and is read-only;"
                 : "lacks acknowledged writes, so its disks are older copies than the root group's, and it is read-only;"
                         + " restore every disk from one moment, or";
