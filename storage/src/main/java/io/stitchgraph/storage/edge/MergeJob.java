@@ -62,7 +62,8 @@ final class MergeJob {
         this.chunks = chunks;
         this.omittedIndexes = omittedIndexes;
         this.inputs = inputs;
-        maxFileBytes = content.getMaxFileBytes();
+        maxFileBytes = content.getMaxFileBytes(
+                chunks.stream().mapToLong(Chunk::getInputBytes).sum());
         this.listener = listener;
         worker = chunks.isEmpty() ? context.mergeWorker : context.flushWorker;
         remainingInputs = inputs;

@@ -161,8 +161,11 @@ final class StoreContent {
                         .sum();
     }
 
-    long getMaxFileBytes() {
-        return Math.min(context.mergePolicy.getMaxFileBytes(runBytes), context.memory.getMaxHeapBytes() / HEAP_DIVISOR);
+    /** addedBytes counts too, or a flush that is far larger than the store would write thousands of files. */
+    long getMaxFileBytes(long addedBytes) {
+        return Math.min(
+                context.mergePolicy.getMaxFileBytes(runBytes + addedBytes),
+                context.memory.getMaxHeapBytes() / HEAP_DIVISOR);
     }
 
     boolean needsCheckpoint() {
