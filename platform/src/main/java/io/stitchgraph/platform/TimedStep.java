@@ -2,9 +2,7 @@ package io.stitchgraph.platform;
 
 /** The steps whose durations a server reports. */
 public enum TimedStep {
-    /** A write searches the edge store for its edges. */
-    REPEAT_SEARCH,
-    /** A read, or a write of only repeats, waits for the root to confirm the latest version. */
+    /** A read waits for the root to confirm the latest version. */
     READ_VERSION,
     /** A write or a read looks up its nodes. */
     LOOKUP,

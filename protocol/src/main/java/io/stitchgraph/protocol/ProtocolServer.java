@@ -27,7 +27,6 @@ import io.stitchgraph.protocol.link.FrameRouter;
 import io.stitchgraph.protocol.load.BulkLoads;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.Caller;
-import io.stitchgraph.protocol.message.GatewayRequest;
 import io.stitchgraph.protocol.message.JobMessage;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageRouter;
@@ -48,7 +47,6 @@ import io.stitchgraph.protocol.shard.ShardRoutes;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.host.ReplicationHost;
-import io.stitchgraph.storage.edge.EdgeStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -96,7 +94,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         router.setRouteChangeListener(host::handleRouteChange);
         rootLink = new RootLink(context, this::handleVersionUpdate, this::handleRootRouteChange);
         gossip = new PlacementGossip(context);
-        gateway = new Gateway(context, rootLink, this, this::findEdgeStore);
+        gateway = new Gateway(context, rootLink, this);
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
@@ -259,23 +257,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     private void handleCall(int senderId, CallRequest request) {
-        var caller = new Caller(messenger, senderId, request.callId());
-        ShardReplica shard = findServingShard(request.groupId());
-        if (request.groupRequest() instanceof GatewayRequest.FindRepeats search) {
-            gateway.answerRepeatSearch(caller, search);
-        } else if (request.groupRequest() instanceof GatewayRequest.UnresolvedAppend append
-                && shard != null
-                && shard.getReplica().isLeader()) {
-            gateway.resolveAppend(
-                    caller, append, resolved -> messageRouter.handleCall(caller, request.groupId(), resolved));
-        } else {
-            messageRouter.handleCall(caller, request.groupId(), request.groupRequest());
-        }
-    }
-
-    private @Nullable EdgeStore findEdgeStore(int shardId) {
-        ShardReplica shard = findServingShard(shardId);
-        return shard == null ? null : shard.findEdgeStore();
+        messageRouter.handleCall(
+                new Caller(messenger, senderId, request.callId()), request.groupId(), request.groupRequest());
     }
 
     private void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
@@ -289,7 +272,6 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     private void handleRootRouteChange() {
-        gateway.handleRootRouteChange();
         replicas.getShards().values().forEach(ShardReplica::handleRootRouteChange);
     }
 

@@ -50,7 +50,6 @@ final class FrameCounts {
             }
             case CallResponse response -> types.add(typesByCallId.getOrDefault(response.callId(), "Call") + "Response");
             case StreamMessage.Forward forward -> addType(forward.command(), types);
-            case StreamMessage.Deliver deliver -> addType(deliver.response(), types);
             case Message.Replication replication -> addRaftType(replication, types);
             default -> types.add(message.getClass().getSimpleName());
         }

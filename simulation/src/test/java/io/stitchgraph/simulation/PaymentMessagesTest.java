@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.message.CallRequest;
-import io.stitchgraph.protocol.message.GatewayRequest.FindRepeats;
-import io.stitchgraph.protocol.message.GatewayRequest.UnresolvedAppend;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
-import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,8 +21,6 @@ import org.junit.jupiter.api.Test;
 final class PaymentMessagesTest {
     private static final int SERVER_COUNT = 12;
     private static final long TIMEOUT_MILLIS = 5000;
-    /** An idle edge store writes its edges to run files, and only there are repeats found. */
-    private static final Duration FLUSH_DELAY = Duration.ofSeconds(21);
 
     private record Sent(int senderId, int receiverId, Message message) {
         boolean isCall(Class<?> operationClass) {
@@ -40,7 +35,6 @@ final class PaymentMessagesTest {
     private final String localAccount = script.findKey("account", 0);
     private final String localCard = script.findKey("card", 0);
     private final String remoteAccount = script.findKey("account", remoteShardId);
-    private final String thirdAccount = script.findKey("account", findShardOutside(List.of(gatewayId, remoteLeaderId)));
     private final TextEdge localEdge = new TextEdge(localAccount, localCard, "link");
     private final TextEdge remoteEdge = new TextEdge(remoteAccount, localCard, "link");
     private final List<Sent> sentMessages = new ArrayList<>();
@@ -67,34 +61,6 @@ final class PaymentMessagesTest {
     }
 
     @Test
-    void leavesARemoteSourceToTheLeaderOfItsShard() {
-        assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
-
-        assertThat(listCallerIds(UnresolvedAppend.class)).containsExactly(gatewayId);
-        assertThat(listCallerIds(GroupRequest.Lookup.class)).isEmpty();
-    }
-
-    @Test
-    void leaderReadsTheSummaryThatTheGatewayDidNotSend() {
-        createComponentOfRemoteAccount();
-
-        assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(5);
-
-        assertThat(listCallerIds(GroupRequest.Lookup.class)).contains(remoteLeaderId);
-        assertThat(listCallerIds(GroupRequest.Append.class)).isEmpty();
-    }
-
-    @Test
-    void gatewayResolvesTheSourceIfTheLeaderCannot() {
-        createComponentOfRemoteAccount();
-        isDropped = sent -> sent.senderId() == remoteLeaderId && sent.isCall(GroupRequest.Lookup.class);
-
-        assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(5);
-
-        assertThat(listCallerIds(GroupRequest.Append.class)).contains(gatewayId);
-    }
-
-    @Test
     void sendsEdgesOnceToASlowLeader() {
         script.getFollowerIds(remoteShardId)
                 .forEach(id -> script.cluster.getNetwork().setLinkDelay(id, remoteLeaderId, Duration.ofMillis(250)));
@@ -102,125 +68,21 @@ final class PaymentMessagesTest {
         assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
 
         assertThat(sentMessages)
-                .filteredOn(sent -> sent.isCall(UnresolvedAppend.class))
+                .filteredOn(sent -> sent.isCall(GroupRequest.Append.class))
                 .hasSize(1);
-        assertThat(listCallerIds(GroupRequest.Append.class)).as("probes").contains(gatewayId);
+        assertThat(listCallerIds(GroupRequest.Probe.class)).as("probes").contains(gatewayId);
     }
 
     @Test
     void sendsLostEdgesAgainAfterAProbe() {
-        isDropped = sent -> sent.isCall(UnresolvedAppend.class)
-                && listCallerIds(GroupRequest.Append.class).isEmpty();
+        isDropped = sent -> sent.isCall(GroupRequest.Append.class)
+                && listCallerIds(GroupRequest.Probe.class).isEmpty();
 
         assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
 
         assertThat(sentMessages)
-                .filteredOn(sent -> sent.isCall(UnresolvedAppend.class))
+                .filteredOn(sent -> sent.isCall(GroupRequest.Append.class))
                 .hasSize(2);
-    }
-
-    @Test
-    void servesARepeatWithARemoteSourceAsARead() {
-        writePayment(localCard, localEdge, remoteEdge);
-        script.runFor(FLUSH_DELAY);
-        long versionCount = script.getCounter("root_versions");
-
-        assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
-
-        assertThat(listCallerIds(FindRepeats.class)).contains(gatewayId);
-        assertThat(script.getCounter("root_versions")).isEqualTo(versionCount);
-    }
-
-    @Test
-    void writesANewRemoteEdgeBesideALocalRepeat() {
-        writePayment(localCard, localEdge);
-        script.runFor(FLUSH_DELAY);
-
-        assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
-
-        assertThat(script.getCounter("repeated_edges")).isEqualTo(1);
-    }
-
-    @Test
-    void asksNoOtherShardForRepeatsIfALocalEdgeIsNew() {
-        writePayment(localCard, localEdge, remoteEdge);
-        script.runFor(FLUSH_DELAY);
-
-        writePayment(localCard, localEdge, remoteEdge, new TextEdge(localAccount, localCard, "paid_with"));
-
-        assertThat(listCallerIds(FindRepeats.class)).isEmpty();
-    }
-
-    @Test
-    void writesARemoteEdgeThatIsNewerThanTheConfirmedVersion() {
-        writePayment(localCard, localEdge);
-        script.runFor(FLUSH_DELAY);
-        isDropped = sent -> sent.isCall(FindRepeats.class);
-        Call<Components> payment = sendPayment(localCard, localEdge, remoteEdge);
-        script.runFor(Duration.ofMillis(50));
-        Predicate<Sent> isUpdateForGateway =
-                sent -> sent.receiverId() == gatewayId && sent.message() instanceof StreamMessage.VersionUpdate;
-        isDropped = isDropped.or(isUpdateForGateway);
-
-        // These entries cause a checkpoint, which writes the edge to a run file.
-        script.writeEdge(remoteLeaderId, remoteAccount, localCard);
-        for (int index = 0; index < 30; index++) {
-            script.sendEdge(remoteLeaderId, script.findKey("filler", remoteShardId), "x".repeat(200) + index);
-            script.runFor(Duration.ofMillis(20));
-        }
-        isDropped = isUpdateForGateway;
-
-        assertThat(script.client
-                        .waitForCall(payment)
-                        .getResult()
-                        .nodes()
-                        .getFirst()
-                        .size())
-                .isEqualTo(3);
-    }
-
-    @Test
-    void looksUpTheCheckKeyOfARepeatOnlyIfItsComponentHasABan() {
-        var edge = new TextEdge(localAccount, remoteAccount, "link");
-        writePayment(localCard, localEdge);
-        writePayment(localCard, edge);
-        script.runFor(FLUSH_DELAY);
-
-        assertThat(writePayment(remoteAccount, edge).size()).isEqualTo(3);
-        assertThat(listCallerIds(GroupRequest.Lookup.class)).isEmpty();
-
-        writeBan(localAccount);
-        assertThat(writePayment(remoteAccount, edge).banned()).isFalse();
-        writeBan(remoteAccount);
-        assertThat(writePayment(remoteAccount, edge).banned()).isTrue();
-        assertThat(script.getCounter("repeated_edges")).isEqualTo(3);
-    }
-
-    @Test
-    void searchesForNoRepeatAtAHighRateOfPayments() {
-        writePayment(localCard, localEdge);
-        script.runFor(FLUSH_DELAY);
-
-        for (int index = 0; index < 600; index++) {
-            sendPayment(localCard, new TextEdge(localAccount, localCard, "type" + index));
-        }
-        writePayment(localCard, localEdge);
-        assertThat(script.getCounter("repeated_edges")).isZero();
-
-        script.runFor(Duration.ofMillis(100));
-        writePayment(localCard, localEdge);
-        assertThat(script.getCounter("repeated_edges")).isEqualTo(1);
-    }
-
-    /** The component has three nodes, and its home shard is neither on the gateway nor on the remote leader. */
-    private void createComponentOfRemoteAccount() {
-        script.writeEdge(gatewayId, thirdAccount, script.findKey("card", script.cluster.getShardId(thirdAccount)));
-        script.writeEdge(gatewayId, thirdAccount, remoteAccount);
-        script.runFor(Duration.ofMillis(100));
-    }
-
-    private void writeBan(String key) {
-        script.client.retryCall(() -> script.client.writeBans(gatewayId, List.of(key), true, TIMEOUT_MILLIS));
     }
 
     private Call<Components> sendPayment(String checkKey, TextEdge... edges) {

@@ -49,8 +49,7 @@ class ServerReportsTest {
         });
         cluster.waitUntil("the write has ended", Duration.ofSeconds(10), () -> totalNanos >= 0);
 
-        assertThat(stepNanos.keySet())
-                .containsExactly(TimedStep.REPEAT_SEARCH, TimedStep.LOOKUP, TimedStep.COMMIT, TimedStep.CHECK);
+        assertThat(stepNanos.keySet()).containsExactly(TimedStep.LOOKUP, TimedStep.COMMIT, TimedStep.CHECK);
         assertThat(stepNanos.get(TimedStep.COMMIT)).isPositive();
         assertThat(stepNanos.values().stream().mapToLong(Long::longValue).sum()).isEqualTo(totalNanos);
         for (TimedStep step :

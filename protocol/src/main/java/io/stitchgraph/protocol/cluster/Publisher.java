@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.cluster;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.api.ServerAddress;
-import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -83,16 +82,6 @@ public final class Publisher {
                 .filter(serverId ->
                         context.view().getFirstRelay(serverId) == serverId && !subscriptions.containsKey(serverId))
                 .forEach(serverId -> context.send(serverId, heartbeat));
-    }
-
-    /** Sends the root's answer along the path of its version updates, so that it needs no frame of its own. */
-    public void sendAnswer(int gatewayId, CallResponse response) {
-        int relayId = context.view().getFirstRelay(gatewayId);
-        if (relayId == gatewayId) {
-            context.send(gatewayId, response);
-        } else {
-            context.send(relayId, new StreamMessage.Deliver(gatewayId, response));
-        }
     }
 
     public void publishMessage(Message message) {

@@ -80,8 +80,6 @@ public final class RootLink {
         router.addHandler(StreamMessage.VersionUpdate.class, this::handleVersionUpdate);
         router.addHandler(StreamMessage.Subscribe.class, request -> !request.isForRoot(), this::handleSubscribe);
         router.addHandler(StreamMessage.ClusterOverview.class, (_, overview) -> handleOverview(overview));
-        router.addHandler(
-                StreamMessage.Deliver.class, (_, deliver) -> context.send(deliver.gatewayId(), deliver.response()));
         router.addHandler(StreamMessage.Forward.class, (_, forward) -> {
             if (forward.command() instanceof RootCommand.Report) {
                 markActive();
@@ -122,11 +120,6 @@ public final class RootLink {
     /** Returns a relay of another group, which can confirm a read version while this server's relay is slow. */
     public @Nullable Integer getBackupRelayId() {
         return backupRelayId;
-    }
-
-    /** Returns true if version updates arrive along the path that the root's answers to this server take. */
-    public boolean canReceiveRootAnswers() {
-        return isUpstreamLive && upstreamIndex == 0;
     }
 
     /** Called for traffic that would be delayed by a failed upstream. */

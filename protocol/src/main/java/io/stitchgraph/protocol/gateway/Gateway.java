@@ -46,24 +46,18 @@ import io.stitchgraph.protocol.gateway.read.SummaryRead;
 import io.stitchgraph.protocol.gateway.read.VersionCheck;
 import io.stitchgraph.protocol.gateway.upload.OperationCalls;
 import io.stitchgraph.protocol.gateway.upload.StageCalls;
-import io.stitchgraph.protocol.gateway.write.RepeatFinder;
-import io.stitchgraph.protocol.gateway.write.SourceResolver;
 import io.stitchgraph.protocol.gateway.write.Writes;
 import io.stitchgraph.protocol.message.CallResponse;
-import io.stitchgraph.protocol.message.Caller;
-import io.stitchgraph.protocol.message.GatewayRequest;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.placement.Placement;
-import io.stitchgraph.storage.edge.EdgeStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -93,22 +87,16 @@ public final class Gateway implements GraphService {
     private final Services services;
     private final Listings listings;
     private final Writes writes;
-    private final RepeatFinder repeats;
-    private final SourceResolver sources;
     private final StageCalls stageCalls;
     private final OperationCalls operations;
     private final Admission reads;
     private final Admission batchReads;
     private final Admission scans;
 
-    public Gateway(
-            ServerContext context,
-            RootLink rootLink,
-            Administration administration,
-            IntFunction<@Nullable EdgeStore> localEdgeStores) {
+    public Gateway(ServerContext context, RootLink rootLink, Administration administration) {
         this.context = context;
         this.administration = administration;
-        var dispatcher = new Dispatcher(context, rootLink);
+        var dispatcher = new Dispatcher(context);
         var checks = new CheckActivity(context);
         var heavyCache = new HeavyCache(context.settings().heavyThreshold());
         services = new Services(
@@ -123,9 +111,7 @@ public final class Gateway implements GraphService {
                 new BulkQueue(context, checks, Long.MAX_VALUE),
                 new BulkQueue(context, checks, READ_WINDOW_COST));
         listings = new Listings(services);
-        repeats = new RepeatFinder(context, localEdgeStores);
-        writes = new Writes(services, repeats);
-        sources = new SourceResolver(services);
+        writes = new Writes(services);
         stageCalls = new StageCalls(context, dispatcher);
         operations = new OperationCalls(services);
         reads = new Admission(context, "reads");
@@ -142,16 +128,6 @@ public final class Gateway implements GraphService {
         router.addHandler(ReadVersionMessage.class, services.readVersions()::handleMessage);
     }
 
-    public void answerRepeatSearch(Caller caller, GatewayRequest.FindRepeats search) {
-        repeats.answerSearch(caller, search.edges());
-    }
-
-    /** Either passes the resolved append to onResolved, or answers caller. */
-    public void resolveAppend(
-            Caller caller, GatewayRequest.UnresolvedAppend append, Consumer<GroupRequest> onResolved) {
-        sources.resolveAppend(caller, append, onResolved);
-    }
-
     public void handleNewMetadata() {
         services.metadataBarrier().handleNewMetadata();
     }
@@ -163,10 +139,6 @@ public final class Gateway implements GraphService {
 
     public void handleDisconnect(int serverId) {
         services.dispatcher().handleDisconnect(serverId);
-    }
-
-    public void handleRootRouteChange() {
-        services.dispatcher().handleRootRouteChange();
     }
 
     /** Reads the summary of a label that exists at version, from whichever shard has it. */

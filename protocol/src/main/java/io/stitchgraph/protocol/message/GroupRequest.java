@@ -21,7 +21,7 @@ public sealed interface GroupRequest extends Message
                 GroupRequest.ChangePlacement,
                 GroupRequest.ChangeRestore,
                 GroupRequest.ManageOperations,
-                GatewayRequest,
+                GroupRequest.Probe,
                 BanGroupRequest,
                 StageRequest {
     /**
@@ -42,33 +42,27 @@ public sealed interface GroupRequest extends Message
         }
     }
 
-    /**
-     * A write of edges, for the shard's leader. The response has the version that contains it.
-     *
-     * @param needsLeaderAnswer true if an answer from the root, along the path of its frames, may not reach the gateway
-     * @param probeNumber above 0 in a probe, which has no edges and asks whether the leader has the call already
-     */
-    record Append(WriteBatch batch, boolean needsLeaderAnswer, int probeNumber) implements GroupRequest {
-        public Append(WriteBatch batch, boolean needsLeaderAnswer) {
-            this(batch, needsLeaderAnswer, 0);
-        }
-
-        public Append(WriteBatch batch) {
-            this(batch, false);
-        }
-
-        public static Append createProbe(int probeNumber) {
-            return new Append(new WriteBatch(WriteBatch.NO_LOOKUPS, Bytes.EMPTY, Bytes.EMPTY, null), true, probeNumber);
-        }
-
+    /** A write of edges or nodes, for the shard's leader. The response has the version that contains it. */
+    record Append(WriteBatch batch) implements GroupRequest {
         static Append decode(ByteReader reader) {
-            return new Append(WriteBatch.decode(reader), reader.readBoolean(), reader.readVarint32());
+            return new Append(WriteBatch.decode(reader));
         }
 
         @Override
         public void encode(ByteWriter writer) {
             batch.encode(writer);
-            writer.writeBoolean(needsLeaderAnswer).writeVarint(probeNumber);
+        }
+    }
+
+    /** Asks the shard's leader whether it has a call already, without repeating its edges. */
+    record Probe(int probeNumber) implements GroupRequest {
+        static Probe decode(ByteReader reader) {
+            return new Probe(reader.readVarint32());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(probeNumber);
         }
     }
 

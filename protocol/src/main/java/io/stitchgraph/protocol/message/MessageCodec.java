@@ -15,7 +15,11 @@ public final class MessageCodec {
 
     private static final List<Type<?>> TYPES = List.of(
             // Only decoded: a class is encoded with its last id.
-            new Type<>(0, RootCommand.Report.class, reader -> RootCommand.Report.decodeAfterLeaderTerm(0, reader)),
+            new Type<>(0, RootCommand.Report.class, reader -> RootCommand.Report.decodeReleased(0, reader)),
+            new Type<>(
+                    40,
+                    RootCommand.Report.class,
+                    reader -> RootCommand.Report.decodeReleased(reader.readVarint(), reader)),
             new Type<>(
                     1,
                     RootCommand.ShardProgress.class,
@@ -27,8 +31,7 @@ public final class MessageCodec {
             new Type<>(5, CallResponse.class, CallResponse::decode),
             new Type<>(6, GroupRequest.Lookup.class, GroupRequest.Lookup::decode),
             new Type<>(7, GroupRequest.Append.class, GroupRequest.Append::decode),
-            new Type<>(120, GatewayRequest.FindRepeats.class, GatewayRequest.FindRepeats::decode),
-            new Type<>(121, GatewayRequest.UnresolvedAppend.class, GatewayRequest.UnresolvedAppend::decode),
+            new Type<>(171, GroupRequest.Probe.class, GroupRequest.Probe::decode),
             new Type<>(8, GroupRequest.Scan.class, GroupRequest.Scan::decode),
             new Type<>(9, GroupRequest.ChangePlacement.class, GroupRequest.ChangePlacement::decode),
             new Type<>(10, ShardUpdate.class, ShardUpdate::decode),
@@ -53,9 +56,8 @@ public final class MessageCodec {
             new Type<>(24, ReadVersionMessage.Query.class, ReadVersionMessage.Query::decode),
             new Type<>(25, ReadVersionMessage.Vote.class, ReadVersionMessage.Vote::decode),
             new Type<>(26, ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode),
-            new Type<>(27, StreamMessage.Deliver.class, StreamMessage.Deliver::decode),
             new Type<>(28, RootCommand.SkipVersions.class, RootCommand.SkipVersions::decode),
-            new Type<>(40, RootCommand.Report.class, RootCommand.Report::decode),
+            new Type<>(170, RootCommand.Report.class, RootCommand.Report::decode),
             new Type<>(41, RootCommand.FenceShard.class, RootCommand.FenceShard::decode),
             new Type<>(42, WitnessMessage.Survivor.class, WitnessMessage.Survivor::decode),
             new Type<>(43, WitnessMessage.Grant.class, WitnessMessage.Grant::decode),

@@ -18,7 +18,6 @@ public sealed interface RootCommand extends Message {
      *
      * @param leaderTerm the term that the sender leads
      * @param term the term of the entry at toIndex
-     * @param calls the writes in the range that the root's leader acknowledges, instead of the shard's
      */
     record Report(
             int shardId,
@@ -28,8 +27,7 @@ public sealed interface RootCommand extends Message {
             long toIndex,
             long term,
             long resolvedVersion,
-            Bytes changes,
-            List<CallId> calls)
+            Bytes changes)
             implements RootCommand {
         /** The resolvedVersion of a range that only advances the cut. It is below every floor, so it expires. */
         public static final long NO_VERSION = -1;
@@ -38,8 +36,20 @@ public sealed interface RootCommand extends Message {
             return decodeAfterLeaderTerm(reader.readVarint(), reader);
         }
 
-        /** The log entries of release 0.3.0 have no leaderTerm, which matters only before a report is logged. */
-        static Report decodeAfterLeaderTerm(long leaderTerm, ByteReader reader) {
+        /**
+         * Decodes a log entry of a release before 0.6.0, which ends with a list of calls. Those of 0.3.0 have no
+         * leaderTerm, which matters only before a report is logged.
+         */
+        static Report decodeReleased(long leaderTerm, ByteReader reader) {
+            Report report = decodeAfterLeaderTerm(leaderTerm, reader);
+            for (int callCount = reader.readLength(); callCount > 0; callCount--) {
+                reader.readVarint32();
+                reader.readLong();
+            }
+            return report;
+        }
+
+        private static Report decodeAfterLeaderTerm(long leaderTerm, ByteReader reader) {
             return new Report(
                     reader.readVarint32(),
                     reader.readVarint32(),
@@ -48,17 +58,11 @@ public sealed interface RootCommand extends Message {
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readVarint(),
-                    Bytes.decode(reader),
-                    reader.readList(CallId::decode));
+                    Bytes.decode(reader));
         }
 
         public Report toExpired() {
-            return new Report(shardId, leaderId, leaderTerm, fromIndex, toIndex, term, NO_VERSION, Bytes.EMPTY, calls);
-        }
-
-        public Report withoutCalls() {
-            return new Report(
-                    shardId, leaderId, leaderTerm, fromIndex, toIndex, term, resolvedVersion, changes, List.of());
+            return new Report(shardId, leaderId, leaderTerm, fromIndex, toIndex, term, NO_VERSION, Bytes.EMPTY);
         }
 
         @Override
@@ -69,18 +73,6 @@ public sealed interface RootCommand extends Message {
                     .writeVarint(fromIndex)
                     .writeVarint(toIndex);
             changes.encode(writer.writeVarint(term).writeVarint(resolvedVersion));
-            writer.writeList(calls, CallId::encode);
-        }
-    }
-
-    /** A gateway's call. */
-    record CallId(int serverId, long callId) {
-        static CallId decode(ByteReader reader) {
-            return new CallId(reader.readVarint32(), reader.readLong());
-        }
-
-        void encode(ByteWriter writer) {
-            writer.writeVarint(serverId).writeLong(callId);
         }
     }
 

@@ -158,18 +158,6 @@ public sealed interface StreamMessage extends Message {
         }
     }
 
-    /** Asks a relay to pass the root's answer to a gateway, in the frame that carries its version. */
-    record Deliver(int gatewayId, CallResponse response) implements StreamMessage {
-        static Deliver decode(ByteReader reader) {
-            return new Deliver(reader.readVarint32(), CallResponse.decode(reader));
-        }
-
-        @Override
-        public void encode(ByteWriter writer) {
-            response.encode(writer.writeVarint(gatewayId));
-        }
-    }
-
     /** Asks any server for its placement, if that is newer than epoch. */
     record FetchPlacement(long epoch) implements StreamMessage {
         static FetchPlacement decode(ByteReader reader) {

@@ -16,7 +16,6 @@ import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.ComparisonMessage;
-import io.stitchgraph.protocol.message.GatewayRequest;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
@@ -293,7 +292,7 @@ public final class ShardReplica implements StateMachine {
             case StageRequest call ->
                 runAsLeader(caller, leader -> leader.getStages().handleCall(caller, call));
             case BanGroupRequest write -> runAsLeader(caller, leader -> leader.handleBans(caller, write));
-            case GatewayRequest _ -> caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+            case GroupRequest.Probe probe -> runAsLeader(caller, leader -> leader.handleProbe(caller, probe));
             case GroupRequest.ChangePlacement _, GroupRequest.ChangeRestore _, GroupRequest.ManageOperations _ ->
                 caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         }

@@ -26,11 +26,9 @@ final class RootLinkTest {
         assertThat(server.takeReceiverIds(Subscribe.class)).containsOnly(0, 1);
         receiveVersionUpdate(1, 1);
         assertThat(link.getRelayId()).isEqualTo(1);
-        assertThat(link.canReceiveRootAnswers()).isFalse();
 
         receiveVersionUpdate(0, 1);
         assertThat(link.getRelayId()).isZero();
-        assertThat(link.canReceiveRootAnswers()).isTrue();
     }
 
     @Test
@@ -52,9 +50,7 @@ final class RootLinkTest {
         assertThat(server.takeReceiverIds(Subscribe.class)).containsExactly(1);
 
         receiveVersionUpdate(0, 1);
-        assertThat(link.canReceiveRootAnswers()).isFalse();
-        receiveVersionUpdate(1, 1);
-        assertThat(link.canReceiveRootAnswers()).isTrue();
+        assertThat(link.getRelayId()).isEqualTo(1);
         assertThat(server.context.view().getFirstRelay(2)).isEqualTo(1);
     }
 

@@ -2,7 +2,6 @@ package io.stitchgraph.protocol.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
@@ -38,7 +37,6 @@ import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
     private static final Bytes PAYLOAD = Bytes.wrap(new byte[] {1, 2, 3});
-    private static final Edge EDGE = new Edge(new byte[] {1}, new byte[] {2}, new byte[] {3});
     private static final ServerAddress SERVER = new ServerAddress(3, "host:1", "https://host:2", "machine", "zone");
     private static final ShardUpdate UPDATE = new ShardUpdate(
             2,
@@ -49,17 +47,7 @@ class MessageCodecTest {
             List.of(new VersionAssignment(1, 2, 3, 9)));
     private static final List<Message> MESSAGES = List.of(
             new Message.Replication(PAYLOAD),
-            new CallRequest(1, 2, new GatewayRequest.FindRepeats(List.of(EDGE))),
-            new CallRequest(
-                    1,
-                    2,
-                    new GatewayRequest.UnresolvedAppend(
-                            List.of(new GatewayRequest.UnresolvedEdge(
-                                    EDGE,
-                                    3,
-                                    4,
-                                    List.of(new GatewayRequest.LabelSummary(3, 5, new Summary(6, 1, ShardSet.EMPTY))))),
-                            true)),
+            new CallRequest(1, 2, new GroupRequest.Probe(3)),
             new CallRequest(-1, 2, new GroupRequest.Lookup(true, false, 8, PAYLOAD)),
             new CallRequest(
                     1,
@@ -84,15 +72,13 @@ class MessageCodecTest {
                     2,
                     new GroupRequest.Scan(
                             GroupRequest.Scan.Kind.ALL_EDGES, 1, 2, new byte[] {7}, GroupRequest.Scan.MAX_LIMIT)),
-            new CallRequest(1, 2, new GroupRequest.Append(new WriteBatch(4, PAYLOAD, PAYLOAD, null), true)),
+            new CallRequest(1, 2, new GroupRequest.Append(new WriteBatch(4, PAYLOAD, PAYLOAD, null))),
             new CallRequest(1, Placement.ROOT, new GroupRequest.ChangePlacement(new PlacementChange.AddServer(SERVER))),
             new CallResponse(1, CallResponse.Status.NOT_LEADER, -1, Bytes.EMPTY),
-            new StreamMessage.Forward(new RootCommand.Report(
-                    1, 2, 9, 3, 4, 5, WriteBatch.NO_LOOKUPS, PAYLOAD, List.of(new RootCommand.CallId(6, -7)))),
+            new StreamMessage.Forward(new RootCommand.Report(1, 2, 9, 3, 4, 5, WriteBatch.NO_LOOKUPS, PAYLOAD)),
             new RootCommand.ShardProgress(1, 2, 3, 4, 5, List.of(6, 7), 8),
             new RootCommand.SetPlacement(
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
-            new StreamMessage.Deliver(3, new CallResponse(-1, CallResponse.Status.OK, 7, Bytes.EMPTY)),
             new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4, 5),
             new StreamMessage.VersionUpdate(
                     1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),

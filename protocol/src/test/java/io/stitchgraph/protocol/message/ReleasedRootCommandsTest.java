@@ -22,7 +22,6 @@ class ReleasedRootCommandsTest {
                 .extracting("shardId", "leaderId", "leaderTerm", "fromIndex", "toIndex", "term", "resolvedVersion")
                 .containsExactly(1, 2, 9L, 3L, 4L, 5L, 399L);
         assertThat(report.changes().copy().array()).containsExactly(1, 2, 3);
-        assertThat(report.calls()).containsExactly(new RootCommand.CallId(6, -7));
         assertThat(decodeCommand("27080102030405020607"))
                 .extracting(
                         "shardId",

@@ -183,15 +183,7 @@ final class SyntheticRelay implements Network.Listener {
         messenger.send(
                 rootLeaderId,
                 new RootCommand.Report(
-                        shard.id,
-                        relayId,
-                        1,
-                        fromIndex,
-                        fromIndex + 1,
-                        1,
-                        version,
-                        Bytes.wrap(report.changes()),
-                        List.of()));
+                        shard.id, relayId, 1, fromIndex, fromIndex + 1, 1, version, Bytes.wrap(report.changes())));
         shard.pendingReports.addLast(new PendingReport(scheduledNanos, report.keyHashSum(), report.componentSum()));
         reportCount++;
         pendingCount++;

@@ -7,12 +7,10 @@ import static io.stitchgraph.replication.Timeouts.UNAVAILABLE_NANOS;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
-import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
-import io.stitchgraph.protocol.message.GatewayRequest.UnresolvedAppend;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.placement.Placement;
@@ -64,7 +62,6 @@ public final class Dispatcher {
     }
 
     private final ServerContext context;
-    private final RootLink rootLink;
     private final Long2ObjectLinkedOpenHashMap<Pending> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Long> unavailableNanos = new Int2ObjectOpenHashMap<>();
     private final HedgePolicy hedges = new HedgePolicy();
@@ -72,8 +69,7 @@ public final class Dispatcher {
     private final CoalescingTask retryTask;
     private long nextCallId;
 
-    public Dispatcher(ServerContext context, RootLink rootLink) {
-        this.rootLink = rootLink;
+    public Dispatcher(ServerContext context) {
         this.context = context;
         selector = new ReplicaSelector(context);
         retryTask = new CoalescingTask(context, this::retryDueCalls);
@@ -95,13 +91,6 @@ public final class Dispatcher {
 
     public void handleDisconnect(int serverId) {
         retryNow(pending -> pending.targetId == serverId && pending.attemptCount == 1);
-    }
-
-    /** The root's answers may have been lost with a relay. */
-    public void handleRootRouteChange() {
-        if (!rootLink.canReceiveRootAnswers()) {
-            retryNow(pending -> pending.isForLeader && pending.attemptCount == 1);
-        }
     }
 
     public void handleResponse(int senderId, CallResponse response) {
@@ -158,15 +147,7 @@ public final class Dispatcher {
     }
 
     private static boolean isAppend(GroupRequest groupRequest) {
-        return groupRequest instanceof GroupRequest.Append || groupRequest instanceof UnresolvedAppend;
-    }
-
-    private static GroupRequest requestLeaderAnswer(GroupRequest groupRequest) {
-        return switch (groupRequest) {
-            case GroupRequest.Append append -> new GroupRequest.Append(append.batch(), true);
-            case UnresolvedAppend append -> new UnresolvedAppend(append.edges(), true);
-            default -> groupRequest;
-        };
+        return groupRequest instanceof GroupRequest.Append;
     }
 
     private static String describeGroup(int groupId) {
@@ -181,7 +162,7 @@ public final class Dispatcher {
             if (isAppend(pending.request.groupRequest()) && !pending.wasDisrupted) {
                 hedges.addAppendSample(nowNanos - pending.startNanos);
             }
-            return; // The root's leader may have answered for the shard's.
+            return;
         }
         selector.recordAnswer(groupId, senderId, pending.attemptCount);
         if (HedgePolicy.isPointRead(pending.request.groupRequest()) && senderId != context.serverId()) {
@@ -229,15 +210,11 @@ public final class Dispatcher {
         pending.targetId = targetId;
         CallRequest request = pending.request;
         if (isProbe) {
-            request = new CallRequest(
-                    request.callId(), request.groupId(), GroupRequest.Append.createProbe(pending.attemptCount));
+            request =
+                    new CallRequest(request.callId(), request.groupId(), new GroupRequest.Probe(pending.attemptCount));
         } else {
             pending.payloadTargetId = targetId;
             pending.payloadAttemptCount = pending.attemptCount;
-            if (pending.isForLeader && (pending.attemptCount > 0 || !rootLink.canReceiveRootAnswers())) {
-                request = new CallRequest(
-                        request.callId(), request.groupId(), requestLeaderAnswer(request.groupRequest()));
-            }
         }
         context.send(targetId, request);
         // The slack must not delay a refusal, which needs an attempt at each replica and then one more timeout.

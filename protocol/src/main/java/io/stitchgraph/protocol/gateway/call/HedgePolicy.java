@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.gateway.call;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.cluster.LatencyEstimate;
-import io.stitchgraph.protocol.message.GatewayRequest;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.StageRequest;
 
@@ -21,7 +20,7 @@ public final class HedgePolicy {
     private final LatencyEstimate appendLatency = new LatencyEstimate(500 * MILLISECOND);
 
     static boolean isPointRead(GroupRequest groupRequest) {
-        return groupRequest instanceof GroupRequest.Lookup || groupRequest instanceof GatewayRequest.FindRepeats;
+        return groupRequest instanceof GroupRequest.Lookup;
     }
 
     void addLookupSample(long nanos) {

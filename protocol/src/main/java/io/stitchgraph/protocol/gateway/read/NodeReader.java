@@ -8,7 +8,6 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -35,9 +34,6 @@ public final class NodeReader implements Lookups.Listener {
     private final Purpose purpose;
     private final LookupResult[] nodes;
 
-    /** The indexes whose facts are those of a proxy key. */
-    private final BitSet proxiedIndexes = new BitSet(0);
-
     private boolean hasStartedEarly;
     /** Null during the early lookups. */
     private Lookups.@Nullable At exactAt;
@@ -54,20 +50,10 @@ public final class NodeReader implements Lookups.Listener {
     }
 
     void startEarly() {
-        for (int index = 0; index < keys.size(); index++) {
-            startEarly(index, null);
-        }
-    }
-
-    /**
-     * Starts early for one key. Call it for every key.
-     *
-     * @param proxyKey if not null, a key that is cheaper to look up, and is in the same component at the version that will
-     *     be read. The key itself is then needed only if that component has a ban.
-     */
-    public void startEarly(int index, byte @Nullable [] proxyKey) {
         hasStartedEarly = true;
-        findNode(index, proxyKey, Lookups.At.ANY_VERSION);
+        for (int index = 0; index < keys.size(); index++) {
+            findNode(index, Lookups.At.ANY_VERSION);
+        }
     }
 
     /** Starts early from facts that the caller has read, and takes ownership of them. Call it for every key. */
@@ -83,7 +69,7 @@ public final class NodeReader implements Lookups.Listener {
     }
 
     /** Reads at minVersion, or at a later version that the root has published and the early lookups may have seen. */
-    public void readAtLeast(long minVersion, Consumer<NodeReader> onDone) {
+    void readAtLeast(long minVersion, Consumer<NodeReader> onDone) {
         runAfterLookups(
                 () -> readExactly(Math.max(minVersion, services.recentChanges().getLastVersion()), onDone));
     }
@@ -130,7 +116,6 @@ public final class NodeReader implements Lookups.Listener {
         node.banned = banned;
         node.version = exactAt == null ? replicaVersion : exactAt.version();
         findSummaryUnlessHeavy(index);
-        replaceProxyIfBanned(index);
         finishLookup();
     }
 
@@ -148,7 +133,6 @@ public final class NodeReader implements Lookups.Listener {
         }
         node.summary = summary;
         services.heavyCache().offerSummary(node.label, node.version, summary);
-        replaceProxyIfBanned(index);
         finishLookup();
     }
 
@@ -165,29 +149,16 @@ public final class NodeReader implements Lookups.Listener {
         for (int index = 0; index < keys.size(); index++) {
             if (hasStartedEarly && services.recentChanges().advanceFacts(nodes[index], version)) {
                 findSummary(index);
-                replaceProxyIfBanned(index);
             } else {
                 services.context().addCount(Counter.REPEATED_LOOKUPS, hasStartedEarly ? 1 : 0);
-                findNode(index, null, at);
+                findNode(index, at);
             }
         }
         runAfterLookups(() -> onDone.accept(this));
     }
 
-    /** Call it whenever the facts of index have changed. A heavy component is assumed to have a ban. */
-    private void replaceProxyIfBanned(int index) {
-        LookupResult node = nodes[index];
-        if (proxiedIndexes.get(index)
-                && (node.summary == null
-                        ? exactAt == null && services.heavyCache().isHeavy(node.label)
-                        : node.summary.bannedCount() > 0)) {
-            findNode(index, null, exactAt == null ? Lookups.At.ANY_VERSION : exactAt);
-        }
-    }
-
-    private void findNode(int index, byte @Nullable [] proxyKey, Lookups.At at) {
-        proxiedIndexes.set(index, proxyKey != null);
-        byte[] key = proxyKey == null ? keys.get(index) : proxyKey;
+    private void findNode(int index, Lookups.At at) {
+        byte[] key = keys.get(index);
         long hash = services.context().partitioner().hashKey(key);
         nodes[index] = new LookupResult(hash);
         pendingCount++;

@@ -22,10 +22,6 @@ public record Services(
         CheckActivity checks,
         BulkQueue bulkWrites,
         BulkQueue bulkReads) {
-    /** Returns true if a lookup of the key needs no frame. */
-    public boolean hostsKey(long keyHash) {
-        return context.view().getNearestHost(context.partitioner().getShard(keyHash)) == context.serverId();
-    }
 
     /** Valid for a label of any version that has passed {@link MetadataBarrier}. */
     public String formatComponentId(long label) {

@@ -7,18 +7,14 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Dispatcher;
 import io.stitchgraph.protocol.gateway.call.ItemBatch;
 import io.stitchgraph.protocol.message.CallResponse;
-import io.stitchgraph.protocol.message.GatewayRequest.UnresolvedAppend;
-import io.stitchgraph.protocol.message.GatewayRequest.UnresolvedEdge;
 import io.stitchgraph.protocol.message.GroupRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Combines the edges of one loop iteration into one call for each shard and kind. Owned by the event loop. */
+/** Combines the edges of one loop iteration into one call for each shard. Owned by the event loop. */
 final class Appends {
     private static final int TARGET_BATCH_BYTES = 256 << 10;
-    /** With the longest keys, about as many bytes. */
-    private static final int MAX_UNRESOLVED_EDGES = 128;
 
     /** Receives the outcome of each edge. */
     interface Listener extends ItemBatch.Owner {
@@ -29,13 +25,11 @@ final class Appends {
     }
 
     private static final class Batch extends ItemBatch<Listener> {
-        final int slot;
-        // The slot decides which of these two is used.
+        final int shardId;
         final WriteBatchBuilder builder = new WriteBatchBuilder();
-        final List<UnresolvedEdge> unresolvedEdges = new ArrayList<>();
 
-        Batch(int slot) {
-            this.slot = slot;
+        Batch(int shardId) {
+            this.shardId = shardId;
         }
 
         @Override
@@ -57,7 +51,6 @@ final class Appends {
     private final ServerContext context;
     private final Dispatcher dispatcher;
     private final CoalescingTask flush;
-    /** For each shard, a slot for resolved edges and then one for unresolved edges. */
     private final @Nullable Batch[] openBatches;
 
     private final List<Batch> unsentBatches = new ArrayList<>();
@@ -66,24 +59,18 @@ final class Appends {
         this.context = context;
         this.dispatcher = dispatcher;
         flush = new CoalescingTask(context, this::sendBatches);
-        openBatches = new Batch[2 * context.settings().shardCount()];
+        openBatches = new Batch[context.settings().shardCount()];
     }
 
     void appendEdge(int shardId, Edge edge, LookupResult source, LookupResult target, Listener listener, int index) {
-        addItem(2 * shardId, listener, index).builder.addEdge(edge, source, target);
+        addItem(shardId, listener, index).builder.addEdge(edge, source, target);
     }
 
-    void appendUnresolvedEdge(int shardId, UnresolvedEdge edge, Listener listener, int index) {
-        addItem(2 * shardId + 1, listener, index).unresolvedEdges.add(edge);
-    }
-
-    private Batch addItem(int slot, Listener listener, int index) {
-        Batch batch = openBatches[slot];
-        if (batch == null
-                || batch.builder.getByteCount() >= TARGET_BATCH_BYTES
-                || batch.unresolvedEdges.size() == MAX_UNRESOLVED_EDGES) {
-            batch = new Batch(slot);
-            openBatches[slot] = batch;
+    private Batch addItem(int shardId, Listener listener, int index) {
+        Batch batch = openBatches[shardId];
+        if (batch == null || batch.builder.getByteCount() >= TARGET_BATCH_BYTES) {
+            batch = new Batch(shardId);
+            openBatches[shardId] = batch;
             unsentBatches.add(batch);
             flush.runSoon();
         }
@@ -93,11 +80,8 @@ final class Appends {
 
     private void sendBatches() {
         for (Batch batch : unsentBatches) {
-            openBatches[batch.slot] = null;
-            GroupRequest append = batch.unresolvedEdges.isEmpty()
-                    ? new GroupRequest.Append(batch.builder.buildBatch(context))
-                    : new UnresolvedAppend(batch.unresolvedEdges, false);
-            dispatcher.startCall(batch.slot / 2, append, batch);
+            openBatches[batch.shardId] = null;
+            dispatcher.startCall(batch.shardId, new GroupRequest.Append(batch.builder.buildBatch(context)), batch);
         }
         unsentBatches.clear();
     }

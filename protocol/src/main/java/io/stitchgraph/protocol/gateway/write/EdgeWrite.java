@@ -20,23 +20,20 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A write of edges with its check, in four steps:
+ * A write of edges with its check, in three steps:
  *
  * <ol>
- *   <li>A {@link RepeatSearch} drops the edges that are stored already. If that leaves none, the write is a fresh read.
- *   <li>A {@link Resolution} reads the labels and summaries of the others. In a large cluster, it leaves a
- *       payment's remote sources to the {@link SourceResolver} at their shard's leader.
- *   <li>{@link Appends} sends them to their shards' leaders. Edges that expire return to step 2.
- *   <li>The check starts from the facts of step 2 while the edges commit, and ends at their version.
+ *   <li>A {@link Resolution} reads the labels and summaries of their keys.
+ *   <li>{@link Appends} sends them to their shards' leaders. Edges that expire return to step 1.
+ *   <li>The check starts from the results of step 1 while the edges commit, and ends at their version.
  * </ol>
  */
-final class EdgeWrite extends Request<Components> implements Appends.Listener, RepeatSearch.Listener {
+final class EdgeWrite extends Request<Components> implements Appends.Listener {
     /** A larger write is a batch. Reading ahead for each of its edges would cost more than it saves. */
     private static final int MAX_PAYMENT_EDGES = 16;
 
     private final Services services;
     private final Appends appends;
-    private final RepeatFinder repeats;
     private final StepTimer<Components> timer;
     private final List<Edge> edges;
     private final List<byte[]> checkKeys;
@@ -54,7 +51,6 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
     EdgeWrite(
             Services services,
             Appends appends,
-            RepeatFinder repeats,
             List<Edge> edges,
             List<byte[]> checkKeys,
             Callback<Components> callback) {
@@ -63,7 +59,6 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
         timer = stepTimer;
         this.services = services;
         this.appends = appends;
-        this.repeats = repeats;
         this.edges = edges;
         this.checkKeys = checkKeys;
         keys = new WriteKeys(services.context().partitioner(), edges, checkKeys);
@@ -73,12 +68,10 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
 
     @Override
     public void start() {
-        timer.startStep(TimedStep.REPEAT_SEARCH);
-        if (edges.size() <= MAX_PAYMENT_EDGES) {
-            new RepeatSearch(services, repeats, edges, keys, this).start();
-        } else {
-            handleNewEdges(new long[edges.size()]);
+        for (int edge = 0; edge < edges.size(); edge++) {
+            roundEdges.add(edge);
         }
+        resolveEdges();
     }
 
     @Override
@@ -99,52 +92,11 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
         finishEdge();
     }
 
-    /** The source of an edge is in the component of its target, and its label is a local lookup on a routed write. */
-    @Override
-    public void handleProbableRepeat() {
-        timer.startStep(TimedStep.READ_VERSION);
-        hasStartedCheck = true;
-        for (int position = 0; position < checkKeys.size(); position++) {
-            check.startEarly(position, findLocalNeighbor(keys.getCheckKey(position)));
-        }
-    }
-
-    @Override
-    public void handleRepeat(long confirmedVersion) {
-        services.context().addCount(Counter.REPEATED_EDGES, edges.size());
-        timer.startStep(TimedStep.CHECK);
-        check.readAtLeast(confirmedVersion, this::completeCheck);
-    }
-
-    @Override
-    public void handleNewEdges(long[] storedVersions) {
-        for (int edge = 0; edge < edges.size(); edge++) {
-            if (storedVersions[edge] == 0) {
-                roundEdges.add(edge);
-            }
-        }
-        services.context().addCount(Counter.REPEATED_EDGES, edges.size() - roundEdges.size());
-        // Without relays the cluster is small, and the lookups of many writes share their frames.
-        resolveEdges(
-                edges.size() <= MAX_PAYMENT_EDGES && services.context().view().hasRelays());
-    }
-
-    /** Returns a source with an edge to key, if this server hosts that source and not key. */
-    private byte @Nullable [] findLocalNeighbor(int key) {
-        for (int edge = 0; edge < edges.size() && !services.hostsKey(keys.getHash(key)); edge++) {
-            int source = keys.getSource(edge);
-            if (keys.getTarget(edge) == key && services.hostsKey(keys.getHash(source))) {
-                return keys.getKey(source);
-            }
-        }
-        return null;
-    }
-
-    private void resolveEdges(boolean defersSources) {
+    private void resolveEdges() {
         timer.startStep(TimedStep.LOOKUP);
         boolean isPayment = edges.size() <= MAX_PAYMENT_EDGES && !checkKeys.isEmpty();
         resolution = new Resolution(services, this, keys, roundEdges, at, isPayment, this::appendEdges);
-        resolution.start(hasStartedCheck ? 0 : checkKeys.size(), defersSources);
+        resolution.start(hasStartedCheck ? 0 : checkKeys.size());
     }
 
     private void appendEdges() {
@@ -155,12 +107,8 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
             int edge = roundEdges.getInt(index);
             int source = keys.getSource(edge);
             int shardId = services.context().partitioner().getShard(keys.getHash(source));
-            if (facts.isDeferred(source)) {
-                appends.appendUnresolvedEdge(shardId, facts.createUnresolvedEdge(edge, edges.get(edge)), this, edge);
-            } else {
-                LookupResult target = facts.getPairFacts(keys.getTarget(edge));
-                appends.appendEdge(shardId, edges.get(edge), facts.getPairFacts(source), target, this, edge);
-            }
+            LookupResult target = facts.getPairFacts(keys.getTarget(edge));
+            appends.appendEdge(shardId, edges.get(edge), facts.getPairFacts(source), target, this, edge);
         }
         roundEdges.clear();
         facts.runWhenComplete(this::startCheck);
@@ -189,7 +137,7 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
             timer.startStep(TimedStep.CHECK);
             check.readAt(version, this::completeCheck);
         } else {
-            resolveEdges(/* defersSources= */ false);
+            resolveEdges();
         }
     }
 

@@ -1,18 +1,13 @@
 package io.stitchgraph.protocol.gateway.write;
 
-import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.Services;
-import io.stitchgraph.protocol.message.GatewayRequest.LabelSummary;
-import io.stitchgraph.protocol.message.GatewayRequest.UnresolvedEdge;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * labels are still on their way. The check then needs the same summary anyway.
  */
 final class Resolution implements Lookups.Listener {
-    private static final int NO_KEY = -1;
 
     /** The summary of one label, at a version of its own. */
     private static final class SummaryFact {
@@ -50,8 +44,8 @@ final class Resolution implements Lookups.Listener {
 
     private final Long2ObjectOpenHashMap<SummaryFact> summariesByLabel = new Long2ObjectOpenHashMap<>(2);
     private @Nullable Runnable onComplete;
-    /** The first source that is looked up. */
-    private int mainSource = NO_KEY;
+    /** The source of the first edge. */
+    private int mainSource;
 
     private int pendingLabelCount;
     private int pendingSummaryCount;
@@ -76,54 +70,16 @@ final class Resolution implements Lookups.Listener {
         nodes = new LookupResult[keys.getCount()];
     }
 
-    /** Takes what another gateway has read for the edge with this index. Call it before {@link #start}. */
-    void addKnownFacts(int edge, UnresolvedEdge known) {
-        int key = keys.getTarget(edge);
-        var node = new LookupResult(keys.getHash(key));
-        node.label = known.targetLabel();
-        node.version = known.targetVersion();
-        nodes[key] = node;
-        known.summaries().forEach(fact -> handleEarlySummary(key, fact.label(), fact.summary(), fact.version()));
-    }
-
-    /**
-     * Also looks up the first checkKeyCount keys of the check.
-     *
-     * @param defersSources whether to skip each remote key that is needed only as a source
-     */
-    void start(int checkKeyCount, boolean defersSources) {
+    /** Also looks up the first checkKeyCount keys of the check. */
+    void start(int checkKeyCount) {
+        mainSource = keys.getSource(edges.getInt(0));
         for (int index = 0; index < edges.size(); index++) {
+            findNode(keys.getSource(edges.getInt(index)));
             findNode(keys.getTarget(edges.getInt(index)));
         }
         for (int position = 0; position < checkKeyCount; position++) {
             findNode(keys.getCheckKey(position));
         }
-        for (int index = 0; index < edges.size(); index++) {
-            int source = keys.getSource(edges.getInt(index));
-            if (!defersSources || services.hostsKey(keys.getHash(source))) {
-                findNode(source);
-                mainSource = mainSource == NO_KEY ? source : mainSource;
-            }
-        }
-        if (pendingLabelCount == 0) {
-            requireSummaries();
-        }
-    }
-
-    /** Returns true if the label of the source key was not read. */
-    boolean isDeferred(int key) {
-        return nodes[key] == null;
-    }
-
-    /** A deferred source is usually in the component of the main source or of its target, so those summaries go along. */
-    UnresolvedEdge createUnresolvedEdge(int index, Edge edge) {
-        LookupResult target = getNode(keys.getTarget(index));
-        List<LabelSummary> summaries = new ArrayList<>(2);
-        addSummary(target.label, summaries);
-        if (mainSource != NO_KEY && getNode(mainSource).label != target.label) {
-            addSummary(getNode(mainSource).label, summaries);
-        }
-        return new UnresolvedEdge(edge, target.label, target.version, summaries);
     }
 
     /** Runs task once no lookup is pending. Call it after onResolved. */
@@ -197,13 +153,6 @@ final class Resolution implements Lookups.Listener {
         return Objects.requireNonNull(nodes[key]);
     }
 
-    private void addSummary(long label, List<LabelSummary> summaries) {
-        SummaryFact fact = summariesByLabel.get(label);
-        if (fact != null && fact.summary != null) {
-            summaries.add(new LabelSummary(label, fact.version, fact.summary));
-        }
-    }
-
     private void findNode(int key) {
         if (nodes[key] == null) {
             nodes[key] = new LookupResult(keys.getHash(key));
@@ -217,8 +166,7 @@ final class Resolution implements Lookups.Listener {
         for (int index = 0; index < edges.size(); index++) {
             int source = keys.getSource(edges.getInt(index));
             int target = keys.getTarget(edges.getInt(index));
-            source = isDeferred(source) ? mainSource : source;
-            if (source != NO_KEY && !WriteBatchBuilder.isRedundant(getNode(source), getNode(target))) {
+            if (!WriteBatchBuilder.isRedundant(getNode(source), getNode(target))) {
                 requireSummary(source);
                 requireSummary(target);
             }

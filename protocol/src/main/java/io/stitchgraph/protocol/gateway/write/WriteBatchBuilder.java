@@ -18,19 +18,20 @@ final class WriteBatchBuilder {
     private long resolvedVersion = WriteBatch.NO_LOOKUPS;
     private int pairCount;
 
-    /** Edges are only added, so nodes that shared a label at any version are still connected. */
+    /** A redundant edge needs no pair, because its ends were connected at the versions of their lookups. */
     static boolean isRedundant(LookupResult source, LookupResult target) {
         return source.label != Labels.NONE && source.label == target.label;
     }
 
     void addEdge(Edge edge, LookupResult source, LookupResult target) {
         edge.encode(edges);
+        // A redundant edge can expire too, so that the root can reject whatever was looked up before a version.
+        resolvedVersion = Math.min(resolvedVersion, Math.min(source.version, target.version));
         if (!isRedundant(source, target)) {
             GraphChanges.writePair(
                     changes,
                     new Endpoint(edge.source(), source.label, source.summary),
                     new Endpoint(edge.target(), target.label, target.summary));
-            resolvedVersion = Math.min(resolvedVersion, Math.min(source.version, target.version));
             pairCount++;
         }
     }

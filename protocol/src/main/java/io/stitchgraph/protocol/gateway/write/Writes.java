@@ -44,14 +44,12 @@ public final class Writes {
     private final Services services;
     private final ServerContext context;
     private final Appends appends;
-    private final RepeatFinder repeats;
     private final Admission checks;
     private final Admission batches;
 
-    public Writes(Services services, RepeatFinder repeats) {
+    public Writes(Services services) {
         this.services = services;
         context = services.context();
-        this.repeats = repeats;
         appends = new Appends(context, services.dispatcher());
         checks = new Admission(context, "writes");
         batches = new Admission(context, "writes");
@@ -75,14 +73,14 @@ public final class Writes {
             services.checks().recordCheck();
             startWrite(
                     checks,
-                    new EdgeWrite(services, appends, repeats, edges, checkKeys, callback),
+                    new EdgeWrite(services, appends, edges, checkKeys, callback),
                     itemCount,
                     byteCount,
                     timeoutMillis);
         } else if (edges.size() <= MAX_ORDINARY_BATCH_EDGES) {
             startWrite(
                     batches,
-                    new EdgeWrite(services, appends, repeats, edges, checkKeys, callback),
+                    new EdgeWrite(services, appends, edges, checkKeys, callback),
                     itemCount,
                     byteCount,
                     timeoutMillis);
@@ -94,7 +92,7 @@ public final class Writes {
                     edges,
                     Writes::countBytes,
                     (slice, isLast, _, onResult) ->
-                            new EdgeWrite(services, appends, repeats, slice, isLast ? checkKeys : List.of(), onResult),
+                            new EdgeWrite(services, appends, slice, isLast ? checkKeys : List.of(), onResult),
                     (_, later) -> later,
                     callback);
             startWrite(batches, write, itemCount, byteCount, timeoutMillis);

@@ -12,7 +12,6 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.root.state.RootState;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayDeque;
-import java.util.List;
 
 /**
  * Batches the commands of the root's leader into log entries, for one term. The {@link EntryPipeline} paces entries, so
@@ -35,8 +34,6 @@ final class RootAppender {
     private final CoalescingTask appendTask;
     private final ArrayDeque<RootCommand> queue = new ArrayDeque<>();
     private final ByteWriter entryBuffer = new ByteWriter();
-    /** The reports in flight, with their calls. Only this leader answers those, so they are not logged. */
-    private final ArrayDeque<RootCommand.Report> appendedReports = new ArrayDeque<>();
 
     private long queuedBytes;
     private long lastAppendNanos;
@@ -68,17 +65,6 @@ final class RootAppender {
     void handleApplied() {
         pipeline.recordCommit();
         appendTask.runSoon();
-    }
-
-    /** Returns the calls of the oldest report in flight, which decision must concern. */
-    List<RootCommand.CallId> takeCalls(RootState.Decision decision) {
-        RootCommand.Report report = appendedReports.removeFirst();
-        if (report.shardId() != decision.report().shardId()
-                || report.toIndex() != decision.report().toIndex()) {
-            throw new IllegalStateException("shardId=%d has %s, expected the outcome of shardId=%d toIndex=%d"
-                    .formatted(decision.report().shardId(), decision.assignment(), report.shardId(), report.toIndex()));
-        }
-        return report.calls();
     }
 
     private static int estimateByteCount(RootCommand command) {
@@ -115,8 +101,7 @@ final class RootAppender {
                             || queue.getFirst() instanceof RootCommand.ChangeStage)) {
                 break;
             }
-            MessageCodec.encode(
-                    command instanceof RootCommand.Report report ? report.withoutCalls() : command, entryBuffer);
+            MessageCodec.encode(command, entryBuffer);
             commandCount++;
             // A step of a restore and its gap must share an entry.
             if (entryBuffer.getLength() >= MAX_ENTRY_BYTES && !(command instanceof RootCommand.SetRestore)) {
@@ -130,11 +115,7 @@ final class RootAppender {
         pipeline.recordAppend();
         lastAppendNanos = context.getNanoTime();
         for (int index = 0; index < commandCount; index++) {
-            RootCommand command = queue.removeFirst();
-            queuedBytes -= estimateByteCount(command);
-            if (command instanceof RootCommand.Report report) {
-                appendedReports.addLast(report);
-            }
+            queuedBytes -= estimateByteCount(queue.removeFirst());
         }
         if (!queue.isEmpty()) {
             appendTask.runSoon();

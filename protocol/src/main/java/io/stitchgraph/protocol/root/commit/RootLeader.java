@@ -9,7 +9,6 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.coordinator.OperationLeader;
-import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
@@ -24,7 +23,7 @@ import java.util.List;
 
 /**
  * The root's leader for one term. It passes the reports that continue each shard's cut to the {@link RootAppender}. After
- * an entry is applied, it publishes the version and then answers the gateways. Owned by the event loop.
+ * an entry is applied, it publishes the version. Owned by the event loop.
  */
 public final class RootLeader {
     private static final long MAINTENANCE_NANOS = 500 * MILLISECOND;
@@ -172,13 +171,6 @@ public final class RootLeader {
     public void handleApplied(RootState.Changes changes) {
         appender.handleApplied();
         versions.publishChanges(changes);
-        for (RootState.Decision decision : changes.decisions()) {
-            for (RootCommand.CallId call : appender.takeCalls(decision)) {
-                publisher.sendAnswer(
-                        call.serverId(),
-                        CallResponse.createForAssignment(call.callId(), decision.assignment(), state.getVersion()));
-            }
-        }
         restores.answerAppliedSteps();
         placements.answerAppliedChanges();
         if (operations.handleApplied(changes.operationChangeCount())) {

@@ -43,7 +43,7 @@ public final class RootState {
             long previousVersion,
             List<HeavyUpdate> heavyUpdates,
             Int2ObjectOpenHashMap<ShardUpdate> shardUpdates,
-            List<Decision> decisions,
+
             int operationChangeCount) {}
 
     /** The initial state, or what a checkpoint holds. */
@@ -53,8 +53,6 @@ public final class RootState {
             Placement placement,
             long version,
             MetadataState metadata) {}
-
-    public record Decision(RootCommand.Report report, VersionAssignment assignment) {}
 
     private record StitchedEntry(EntryStitcher.Result result, StitchResult effects) {}
 
@@ -192,7 +190,6 @@ public final class RootState {
         }
         context.addCount(Counter.ROOT_VERSIONS, version > previousVersion ? 1 : 0);
         var assignments = new Int2ObjectOpenHashMap<List<VersionAssignment>>();
-        List<Decision> decisions = new ArrayList<>();
         int operationChangeCount = 0;
         for (int index = 0; index < commands.size(); index++) {
             VersionAssignment assignment = result.assignments().get(index);
@@ -200,7 +197,6 @@ public final class RootState {
                 case RootCommand.Report report -> {
                     if (assignment != null) {
                         addAssignment(report, assignment);
-                        decisions.add(new Decision(report, assignment));
                         assignments
                                 .computeIfAbsent(report.shardId(), _ -> new ArrayList<>())
                                 .add(assignment);
@@ -229,7 +225,7 @@ public final class RootState {
             updates.putIfAbsent(
                     shardId, backlog.createUpdate(version, backlog.getCutIndex(), List.of(), shardAssignments));
         });
-        return new Changes(previousVersion, effects.heavyUpdates(), updates, decisions, operationChangeCount);
+        return new Changes(previousVersion, effects.heavyUpdates(), updates, operationChangeCount);
     }
 
     private void addAssignment(RootCommand.Report report, VersionAssignment assignment) {

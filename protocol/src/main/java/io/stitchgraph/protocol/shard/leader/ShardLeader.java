@@ -24,10 +24,9 @@ import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -56,9 +55,8 @@ public final class ShardLeader {
      * A committed entry without an assignment.
      *
      * @param writes empty if an earlier leader appended the entry
-     * @param isAcknowledgedByRoot whether its report asks the root's leader to answer the gateways
      */
-    private record Committed(ShardEntry entry, List<Write> writes, boolean isAcknowledgedByRoot, long startNanos) {}
+    private record Committed(ShardEntry entry, List<Write> writes, long startNanos) {}
 
     private final ServerContext context;
     private final int shardId;
@@ -73,8 +71,8 @@ public final class ShardLeader {
     /** From the commit of an entry to its assignment. In a bulk load that includes a long wait in the root's queue. */
     private final LatencyEstimate assignmentLatency = new LatencyEstimate(500 * MILLISECOND);
 
-    /** The calls without an assignment, each with whether it needs an answer from this leader. */
-    private final Map<Caller, Boolean> pendingCallers = new HashMap<>();
+    /** The calls without an assignment. */
+    private final Set<Caller> pendingCallers = new HashSet<>();
 
     private final BanQueue banQueue;
     private final StageLeader stages;
@@ -122,11 +120,11 @@ public final class ShardLeader {
         appendTask = new CoalescingTask(context, this::appendEntry);
         reportTask = new CoalescingTask(context, () -> sendReports(rootLink::sendCommand));
         reportTimeout = new CoalescingTask(context, this::checkReportTimeout);
-        banQueue = new BanQueue(context, log, follower, rootLink, (caller, batch) -> queueWrite(caller, batch, true));
+        banQueue = new BanQueue(context, log, follower, rootLink, this::queueWrite);
         stages = new StageLeader(context, shardId, replica, log, follower);
         cutIndex = log.getCutIndex();
         log.getUnversionedEntries()
-                .forEach(entry -> unreported.addLast(new Committed(entry, List.of(), false, context.getNanoTime())));
+                .forEach(entry -> unreported.addLast(new Committed(entry, List.of(), context.getNanoTime())));
         reportTask.runSoon();
         isAuditUnlogged = replica.getRecovery() != Recovery.NONE;
         appendTask.runSoon();
@@ -157,13 +155,14 @@ public final class ShardLeader {
     }
 
     public void handleAppend(Caller caller, GroupRequest.Append append) {
-        if (!admitCall(caller)) {
-            return;
+        if (admitCall(caller)) {
+            queueWrite(caller, append.batch());
         }
-        if (append.probeNumber() > 0) {
-            caller.sendStatus(CallResponse.Status.UNKNOWN_CALL, append.probeNumber());
-        } else {
-            queueWrite(caller, append.batch(), append.needsLeaderAnswer());
+    }
+
+    public void handleProbe(Caller caller, GroupRequest.Probe probe) {
+        if (admitCall(caller)) {
+            caller.sendStatus(CallResponse.Status.UNKNOWN_CALL, probe.probeNumber());
         }
     }
 
@@ -178,7 +177,7 @@ public final class ShardLeader {
     public void handleCommitted(ShardEntry entry) {
         if (entry.isStage()) {
             stages.handleCommitted(entry.index());
-            unreported.addLast(new Committed(entry.withoutRecords(), List.of(), false, context.getNanoTime()));
+            unreported.addLast(new Committed(entry.withoutRecords(), List.of(), context.getNanoTime()));
             reportTask.runSoon();
             return;
         }
@@ -186,7 +185,7 @@ public final class ShardLeader {
         pipeline.recordCommit();
         banQueue.handleCommitted(entry);
         if (!writes.isEmpty()) {
-            unreported.addLast(new Committed(entry, writes, true, context.getNanoTime()));
+            unreported.addLast(new Committed(entry, writes, context.getNanoTime()));
             reportTask.runSoon();
         }
         if (!queuedWrites.isEmpty()) {
@@ -247,8 +246,7 @@ public final class ShardLeader {
 
     private void markUnreported() {
         while (!reported.isEmpty()) {
-            Committed committed = reported.removeLast();
-            unreported.addFirst(new Committed(committed.entry(), committed.writes(), false, committed.startNanos()));
+            unreported.addFirst(reported.removeLast());
         }
     }
 
@@ -256,8 +254,7 @@ public final class ShardLeader {
     private boolean admitCall(Caller caller) {
         if (rootLink.isRootUnavailable()) {
             caller.sendStatus(CallResponse.Status.ROOT_UNAVAILABLE, 0);
-        } else if (pendingCallers.containsKey(caller)) {
-            pendingCallers.put(caller, true);
+        } else if (pendingCallers.contains(caller)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
         } else if (queuedBytes + banQueue.getQueuedBytes() + log.getUnversionedBytes() > context.getMaxQueueBytes()
                 || log.getBacklogBytes() > MAX_EDGE_BACKLOG_BYTES) {
@@ -268,8 +265,8 @@ public final class ShardLeader {
         return false;
     }
 
-    private void queueWrite(Caller caller, WriteBatch batch, boolean needsLeaderAnswer) {
-        pendingCallers.put(caller, needsLeaderAnswer);
+    private void queueWrite(Caller caller, WriteBatch batch) {
+        pendingCallers.add(caller);
         queuedWrites.addLast(new Write(caller, batch));
         queuedBytes += batch.estimateByteCount();
         appendTask.runSoon();
@@ -287,20 +284,17 @@ public final class ShardLeader {
     private void acknowledgeWrites(Committed committed, VersionAssignment assignment) {
         for (Write write : committed.writes()) {
             Caller caller = write.caller();
-            if (Objects.requireNonNull(pendingCallers.remove(caller)) || !committed.isAcknowledgedByRoot()) {
-                context.send(
-                        caller.serverId(),
-                        CallResponse.createForAssignment(
-                                caller.callId(), assignment, context.view().getLatestVersion()));
-            }
+            pendingCallers.remove(caller);
+            context.send(
+                    caller.serverId(),
+                    CallResponse.createForAssignment(
+                            caller.callId(), assignment, context.view().getLatestVersion()));
         }
     }
 
     private void appendEntry() {
-        // With relays, the cluster is so large that each entry's frames are packets of their own.
-        boolean hasCapacity = context.view().hasRelays() ? entriesInFlight.isEmpty() : pipeline.hasCapacity();
         // The ban checks are only valid in this term, and the notice of a newer term may still be on its way.
-        if (!hasCapacity
+        if (!pipeline.hasCapacity()
                 || (queuedWrites.isEmpty() && unloggedAssignments.isEmpty() && !isAuditUnlogged)
                 || replica.getTerm() != term) {
             return;
@@ -340,16 +334,9 @@ public final class ShardLeader {
             boolean isStage = unreported.getFirst().entry().isStage();
             long resolvedVersion = isStage ? RootCommand.Report.NO_VERSION : WriteBatch.NO_LOOKUPS;
             var changes = new ByteWriter(256);
-            List<RootCommand.CallId> calls = new ArrayList<>();
             do {
                 Committed committed = unreported.removeFirst();
                 reported.addLast(committed);
-                for (Write write : committed.writes()) {
-                    Caller caller = write.caller();
-                    if (committed.isAcknowledgedByRoot() && !pendingCallers.getOrDefault(caller, true)) {
-                        calls.add(new RootCommand.CallId(caller.serverId(), caller.callId()));
-                    }
-                }
                 for (WriteBatch batch : committed.entry().batches()) {
                     resolvedVersion = Math.min(resolvedVersion, batch.resolvedVersion());
                     batch.changes().appendTo(changes);
@@ -369,8 +356,7 @@ public final class ShardLeader {
                     last.index(),
                     last.term(),
                     resolvedVersion,
-                    Bytes.wrap(changes),
-                    calls));
+                    Bytes.wrap(changes)));
             reportTimeout.runWithin(context.getTimeouts().extendTimeout(REPORT_TIMEOUT_NANOS));
         }
     }

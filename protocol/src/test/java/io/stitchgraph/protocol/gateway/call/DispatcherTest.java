@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.RecordingServer;
 import io.stitchgraph.protocol.cluster.RecordingServer.Sent;
-import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -23,8 +22,7 @@ final class DispatcherTest {
             new GroupRequest.Append(new WriteBatch(0, Bytes.EMPTY, Bytes.EMPTY, null));
 
     private final RecordingServer server = new RecordingServer(8, 9, 25, 0);
-    private final Dispatcher dispatcher =
-            new Dispatcher(server.context, new RootLink(server.context, _ -> {}, () -> {}));
+    private final Dispatcher dispatcher = new Dispatcher(server.context);
     private final List<Integer> hostIds = server.context.view().getHosts(0);
     private final List<Object> results = new ArrayList<>();
     private boolean isAbandoned;
@@ -137,8 +135,8 @@ final class DispatcherTest {
         return takeRequest();
     }
 
-    private static int getProbeNumber(Sent<CallRequest> request) {
-        return ((GroupRequest.Append) request.message().groupRequest()).probeNumber();
+    private static int getProbeNumber(Sent<CallRequest> sent) {
+        return sent.message().groupRequest() instanceof GroupRequest.Probe probe ? probe.probeNumber() : 0;
     }
 
     private Sent<CallRequest> takeRequest() {

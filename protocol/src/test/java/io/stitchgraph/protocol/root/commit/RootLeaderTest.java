@@ -16,7 +16,6 @@ import io.stitchgraph.protocol.message.CallResponse.Status;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.RootCommand;
-import io.stitchgraph.protocol.message.RootCommand.CallId;
 import io.stitchgraph.protocol.message.RootCommand.Report;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
@@ -68,18 +67,15 @@ class RootLeaderTest {
     }
 
     @Test
-    void answersTheGatewayOnlyAfterTheCommitAndAfterTheVersion() {
+    void publishesAnAssignmentOnlyAfterItsCommit() {
         receiveReport(1, 0, 3);
-        assertThat(server.takeMessages(CallResponse.class)).isEmpty();
+        assertThat(server.takeMessages(StreamMessage.VersionUpdate.class)).isEmpty();
         applyEntry();
         List<Sent<Object>> sent = server.takeMessages(Object.class);
-        assertThat(sent).extracting(Sent::receiverId).containsExactly(GATEWAY_ID, GATEWAY_ID);
+        assertThat(sent).extracting(Sent::receiverId).containsExactly(GATEWAY_ID);
         assertThat(((StreamMessage.VersionUpdate) sent.getFirst().message()).shardUpdates())
                 .flatExtracting(ShardUpdate::assignments)
                 .containsExactly(new VersionAssignment(0, 3, 1, state.getVersion()));
-        assertThat((CallResponse) sent.getLast().message())
-                .extracting(CallResponse::callId, CallResponse::status, CallResponse::value)
-                .containsExactly(3L, Status.OK, state.getVersion());
     }
 
     @Test
@@ -93,9 +89,6 @@ class RootLeaderTest {
                 .forEach(leader::handleReport));
         assertThat(applyEntry())
                 .extracting(command -> ((Report) command).toIndex())
-                .containsExactly(3L, 4L, 9L);
-        assertThat(server.takeMessages(CallResponse.class))
-                .extracting(sent -> sent.message().callId())
                 .containsExactly(3L, 4L, 9L);
     }
 
@@ -181,18 +174,8 @@ class RootLeaderTest {
         server.runTask(() -> leader.handleReport(createReport(shardId, fromIndex, toIndex)));
     }
 
-    /** The id of its one call is toIndex. */
     private static Report createReport(int shardId, long fromIndex, long toIndex) {
-        return new Report(
-                shardId,
-                SHARD_LEADER_ID,
-                1,
-                fromIndex,
-                toIndex,
-                1,
-                WriteBatch.NO_LOOKUPS,
-                Bytes.EMPTY,
-                List.of(new CallId(GATEWAY_ID, toIndex)));
+        return new Report(shardId, SHARD_LEADER_ID, 1, fromIndex, toIndex, 1, WriteBatch.NO_LOOKUPS, Bytes.EMPTY);
     }
 
     /** Commits the oldest entry in flight, and returns its commands. */

@@ -16,7 +16,6 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.CallResponse.Status;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GroupRequest;
-import io.stitchgraph.protocol.message.RootCommand.CallId;
 import io.stitchgraph.protocol.message.RootCommand.Report;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StageRequest;
@@ -57,15 +56,11 @@ class ShardLeaderTest {
     }
 
     @Test
-    void reportsAWriteOnlyAfterItsCommitAndLeavesTheAnswerToTheRoot() {
-        appendWrite(7, false);
+    void reportsAWriteOnlyAfterItsCommit() {
+        appendWrite(7);
         assertThat(server.takeMessages(Report.class)).isEmpty();
         commitEntry();
-        assertThat(takeReports())
-                .extracting(Report::fromIndex, Report::toIndex, Report::calls)
-                .containsExactly(tuple(0L, 1L, List.of(new CallId(GATEWAY_ID, 7))));
-        receiveAssignment(0, 1, TERM, 20);
-        assertThat(takeResponses()).isEmpty();
+        assertThat(takeReports()).extracting(Report::fromIndex, Report::toIndex).containsExactly(tuple(0L, 1L));
     }
 
     @Test
@@ -83,10 +78,10 @@ class ShardLeaderTest {
     }
 
     @Test
-    void appendsARepeatedCallOnceAndThenAnswersItItself() {
-        appendWrite(7, false);
+    void appendsARepeatedCallOnce() {
+        appendWrite(7);
         commitEntry();
-        appendWrite(7, false);
+        appendWrite(7);
         assertThat(takeResponses()).containsExactly(createResponse(7, Status.IN_PROGRESS, 0));
         assertThat(raft.entries).isEmpty();
         receiveAssignment(0, 1, TERM, 20);
@@ -94,14 +89,12 @@ class ShardLeaderTest {
     }
 
     @Test
-    void resendsAnUnansweredReportAndThenAnswersItself() {
-        appendWrite(7, false);
+    void resendsAnUnansweredReport() {
+        appendWrite(7);
         commitEntry();
         takeReports();
         server.runForMillis(60);
-        assertThat(takeReports())
-                .extracting(Report::fromIndex, Report::toIndex, Report::calls)
-                .containsExactly(tuple(0L, 1L, List.of()));
+        assertThat(takeReports()).extracting(Report::fromIndex, Report::toIndex).containsExactly(tuple(0L, 1L));
         receiveAssignment(0, 1, TERM, 20);
         assertThat(takeResponses()).containsExactly(createResponse(7, Status.OK, 20));
     }
@@ -120,7 +113,7 @@ class ShardLeaderTest {
         commitWrite(7);
         raft.term++;
         raft.leaderId = 2;
-        appendWrite(8, true);
+        appendWrite(8);
         assertThat(raft.entries).isEmpty();
         server.runTask(leader::close);
         assertThat(takeResponses())
@@ -192,7 +185,7 @@ class ShardLeaderTest {
             server.runTask(() -> leader.getStages().handleCall(caller, append));
         }
         assertThat(takeResponses()).containsExactly(createResponse(queuedCount + 1, Status.OVERLOADED, 0));
-        appendWrite(queuedCount + 2, false);
+        appendWrite(queuedCount + 2);
 
         assertThat(raft.entries)
                 .extracting(bytes -> ShardEntry.decodeBytes(1, TERM, bytes).isStage())
@@ -252,17 +245,16 @@ class ShardLeaderTest {
                 server.context, 0, raft.replica, log, follower, new RootLink(server.context, _ -> {}, () -> {}));
     }
 
-    private void appendWrite(long callId, boolean needsLeaderAnswer) {
+    private void appendWrite(long callId) {
         var edges = new ByteWriter();
         new Edge(new byte[] {(byte) callId}, new byte[] {'a'}, new byte[] {'t'}).encode(edges);
         var batch = new WriteBatch(WriteBatch.NO_LOOKUPS, Bytes.EMPTY, Bytes.wrap(edges), null);
         server.runTask(() -> leader.handleAppend(
-                new Caller(server.context.messenger(), GATEWAY_ID, callId),
-                new GroupRequest.Append(batch, needsLeaderAnswer)));
+                new Caller(server.context.messenger(), GATEWAY_ID, callId), new GroupRequest.Append(batch)));
     }
 
     private void commitWrite(long callId) {
-        appendWrite(callId, true);
+        appendWrite(callId);
         commitEntry();
     }
 
