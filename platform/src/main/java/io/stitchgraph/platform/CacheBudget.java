@@ -6,7 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * The memory outside the heap that the caches of one server may use: whatever its graph and its jobs leave. Owned by the
+ * The memory outside the heap that the caches of one server may use: whatever its indexes and its jobs leave. Owned by the
  * event loop.
  */
 public final class CacheBudget {
@@ -19,26 +19,29 @@ public final class CacheBudget {
     }
 
     private final Set<Entry> entries = new LinkedHashSet<>();
-    private long maxBytes = Long.MAX_VALUE;
+    private long spareBytes = Long.MAX_VALUE;
+    private long jobBytes;
     private long usedBytes;
 
     public long getUsedBytes() {
         return usedBytes;
     }
 
-    /** Evicts the largest entries until the others fit. */
-    public void setMaxBytes(long byteCount) {
-        maxBytes = Math.max(0, byteCount);
-        while (usedBytes > maxBytes) {
-            Entry largest = Collections.max(entries, Comparator.comparingLong(Entry::getByteCount));
-            releaseEntry(largest);
-            largest.evictEntry();
-        }
+    /** Sets the memory that the indexes leave. */
+    public void setSpareBytes(long byteCount) {
+        spareBytes = byteCount;
+        evictExcess();
+    }
+
+    /** Sets how much of the spare memory the jobs use. */
+    public void setJobBytes(long byteCount) {
+        jobBytes = byteCount;
+        evictExcess();
     }
 
     /** Returns whether entry fits, which then counts until it is released or evicted. */
     public boolean reserveEntry(Entry entry) {
-        if (entry.getByteCount() > maxBytes - usedBytes) {
+        if (entry.getByteCount() > spareBytes - jobBytes - usedBytes) {
             return false;
         }
         entries.add(entry);
@@ -49,6 +52,14 @@ public final class CacheBudget {
     public void releaseEntry(Entry entry) {
         if (entries.remove(entry)) {
             usedBytes -= entry.getByteCount();
+        }
+    }
+
+    private void evictExcess() {
+        while (!entries.isEmpty() && usedBytes > spareBytes - jobBytes) {
+            Entry largest = Collections.max(entries, Comparator.comparingLong(Entry::getByteCount));
+            releaseEntry(largest);
+            largest.evictEntry();
         }
     }
 }

@@ -28,6 +28,6 @@ public interface Memory {
         return new MemoryBudget(getMaxHeapBytes());
     }
 
-    /** Returns how much of {@link #allocate} the label indexes of this server can use before the machine runs out. */
+    /** Returns how much of {@link #allocate} the indexes, jobs and caches of this server can use before the machine runs out. */
     long getMaxIndexBytes();
 }

@@ -116,13 +116,54 @@ class CapacityTest {
             script.runFor(Duration.ofMillis(500));
         } while (call.isSuccessful() && nodeCount < 50_000);
 
-        assertRefusal(call, "is full: its label indexes use");
+        assertRefusal(call, "is full: its indexes use");
         assertThat(script.cluster.findStatus(1).orElseThrow().gauges().get("memory_limit_percent"))
                 .isGreaterThanOrEqualTo(100);
         assertThat(script.readNode(1, "card:0").size()).isEqualTo(2);
 
         List.of(0, 1, 2).forEach(id -> script.getServer(id).getMemory().setMaxIndexBytes(4 * maxBytes));
         script.writeEdge(0, "account:1", "card:0");
+    }
+
+    /** New edges between existing nodes add nothing to the label indexes. */
+    @Test
+    void countsEdgeIndexesAndDropsFiltersBeforeMemoryIsFull() {
+        script = new ScriptedCluster(3, 3, 1, 25, 4096);
+        writeEdgesOfType("first");
+        script.runFor(REPORT_TIME);
+        long labelBytes = getGauge("label_index_bytes");
+        long maxBytes = (labelBytes + 10_000) * 10 / 9;
+        List.of(0, 1, 2).forEach(id -> script.getServer(id).getMemory().setMaxIndexBytes(maxBytes));
+
+        long peakFilterBytes = 0;
+        Call<?> call;
+        int typeCount = 0;
+        do {
+            call = writeEdgesOfType("type" + typeCount++);
+            script.runFor(Duration.ofSeconds(1));
+            peakFilterBytes = Math.max(peakFilterBytes, getGauge("edge_filter_bytes"));
+            assertThat(getGauge("edge_filter_bytes")).isLessThanOrEqualTo(10_000);
+        } while (call.isSuccessful() && typeCount < 200);
+
+        assertRefusal(call, "is full: its indexes use");
+        assertThat(peakFilterBytes).isPositive();
+        assertThat(getGauge("label_index_bytes")).isEqualTo(labelBytes);
+        assertThat(getGauge("edge_index_bytes")).isBetween(5_000L, 20_000L);
+    }
+
+    private Call<?> writeEdgesOfType(String type) {
+        List<TextEdge> edges = IntStream.range(0, 400)
+                .mapToObj(index -> new TextEdge("account:" + index % 20, "card:" + index / 20, type))
+                .toList();
+        return script.client.waitForCall(script.client.writeEdges(0, edges, List.of(), TIMEOUT_MILLIS));
+    }
+
+    private long getGauge(String name) {
+        return script.cluster
+                .findStatus(script.getLeaderId(0))
+                .orElseThrow()
+                .gauges()
+                .get(name);
     }
 
     @Test

@@ -37,6 +37,7 @@ public final class SimulatedDisk {
     private long freeBytes = TOTAL_BYTES;
     private boolean isFull;
     private Predicate<String> isBlockedPath = _ -> false;
+    private long readCount;
     private Predicate<String> isBlockedReadPath = _ -> false;
     private @Nullable Long blockedCallStartNanos;
     private boolean isSyncBlocked;
@@ -125,7 +126,13 @@ public final class SimulatedDisk {
         isBlockedReadPath = pathFilter;
     }
 
+    /** Returns the number of read calls of all files. */
+    public long getReadCount() {
+        return readCount;
+    }
+
     void checkReadable(String path) {
+        readCount++;
         if (isBlockedReadPath.test(path)) {
             blockCall(path);
         }

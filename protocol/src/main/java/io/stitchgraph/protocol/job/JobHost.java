@@ -153,6 +153,7 @@ public final class JobHost {
 
     private void updateBudget() {
         budget.setLimits(freeMemoryBytes.getAsLong(), platform.diskBudget().getSpareBytes());
+        platform.cacheBudget().setJobBytes(groups.isEmpty() ? 0 : getMemoryBytes());
     }
 
     private void scheduleTick() {
@@ -165,9 +166,9 @@ public final class JobHost {
     /** Timeouts count ticks and not time, so a pause of this process does not expire them. */
     private void handleTick() {
         isTickScheduled = false;
-        updateBudget();
         List.copyOf(jobs.values()).forEach(Job::handleTick);
         List.copyOf(groups.values()).forEach(WorkerGroup::handleTick);
+        updateBudget();
         scheduleTick();
     }
 }

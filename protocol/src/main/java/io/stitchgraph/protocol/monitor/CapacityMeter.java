@@ -34,6 +34,7 @@ final class CapacityMeter {
     private final Directory.Space disk;
     private final long diskMarginBytes;
     private final long maxMemoryBytes;
+    private final long cacheBytes;
     private long memoryBytes;
     private long shardMemoryBytes;
     private long shardDiskBytes;
@@ -44,6 +45,7 @@ final class CapacityMeter {
         disk = context.platform().dataDirectory().getSpace();
         diskMarginBytes = DiskBudget.computeMarginBytes(disk);
         maxMemoryBytes = context.platform().memory().getMaxIndexBytes();
+        cacheBytes = context.platform().cacheBudget().getUsedBytes();
         if (root != null) {
             memoryBytes = Math.max(
                     0,
@@ -52,9 +54,10 @@ final class CapacityMeter {
         }
         for (ShardReplica shard : shards) {
             LabelIndex.Usage usage = shard.getLabelUsage();
-            memoryBytes += usage.memoryBytes();
+            long indexBytes = usage.memoryBytes() + shard.getEdgeIndexBytes();
+            memoryBytes += indexBytes;
             indexShare = Math.max(indexShare, usage.limitShare());
-            shardMemoryBytes = Math.max(shardMemoryBytes, usage.memoryBytes());
+            shardMemoryBytes = Math.max(shardMemoryBytes, indexBytes);
             // The delta history is about half of the index. The snapshot is optional, and waits for spare space.
             shardDiskBytes = Math.max(shardDiskBytes, shard.getEdgeStoreBytes() + usage.memoryBytes());
         }
@@ -72,11 +75,12 @@ final class CapacityMeter {
                         .orElse(null));
     }
 
-    /** Each gauge reaches 100 when edges are refused. */
+    /** Each percentage reaches 100 when edges are refused. */
     void addGauges(Map<String, Long> gauges) {
         long usedDiskBytes = disk.totalBytes() - disk.freeBytes();
         gauges.put("disk_limit_percent", toPercent((double) usedDiskBytes / (disk.totalBytes() - diskMarginBytes)));
         gauges.put("memory_limit_percent", toPercent(memoryBytes / (MAX_SHARE_FOR_EDGES * maxMemoryBytes)));
+        gauges.put("edge_filter_bytes", cacheBytes);
         gauges.put("label_index_limit_percent", toPercent(indexShare / MAX_SHARE_FOR_EDGES));
     }
 
@@ -98,8 +102,8 @@ final class CapacityMeter {
     private @Nullable ResourceExhaustion findMemoryExhaustion() {
         return findExhaustion(
                 (double) memoryBytes / maxMemoryBytes,
-                () -> "the memory of server " + serverId + " is full: its label indexes use " + (memoryBytes >> 20)
-                        + " of " + (maxMemoryBytes >> 20) + " MiB. Restart it with more memory, or add servers");
+                () -> "the memory of server " + serverId + " is full: its indexes use " + (memoryBytes >> 20) + " of "
+                        + (maxMemoryBytes >> 20) + " MiB. Restart it with more memory, or add servers");
     }
 
     private @Nullable ResourceExhaustion findIndexExhaustion() {

@@ -248,6 +248,7 @@ public final class ServerMonitor {
         roundTripMicros = prober.computeRoundTripMicros();
         RootReplica root = rootReplica.get();
         Capacity capacity = new CapacityMeter(context, shards, root).getCapacity();
+        context.platform().cacheBudget().setSpareBytes(capacity.spareMemoryBytes());
         localExhaustion = capacity.exhaustion();
         long checkCount = context.counters()[Counter.CHECKS.ordinal()];
         Map<Integer, Replica> replicas = collectReplicas(root);

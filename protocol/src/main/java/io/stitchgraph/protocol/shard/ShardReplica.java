@@ -250,6 +250,10 @@ public final class ShardReplica implements StateMachine {
         return log.getDiskBytes();
     }
 
+    public long getEdgeIndexBytes() {
+        return log.getMemoryBytes();
+    }
+
     public void addGauges(Map<String, Long> gauges) {
         LabelStore labels = follower.getLabels();
         gauges.merge("label_index_bytes", getLabelUsage().memoryBytes(), Long::sum);
@@ -258,6 +262,7 @@ public final class ShardReplica implements StateMachine {
                 labels.isLoaded() ? labels.getIndex(labels.getAppliedVersion()).getNodeCount() : 0,
                 Long::sum);
         gauges.merge("edge_store_bytes", log.getDiskBytes(), Long::sum);
+        gauges.merge("edge_index_bytes", log.getMemoryBytes(), Long::sum);
         gauges.merge("edge_backlog_bytes", log.getBacklogBytes(), Long::sum);
     }
 

@@ -71,7 +71,7 @@ class EdgeStoreGraphTest {
             } else if (choice < 92) {
                 restartServer();
             } else if (choice < 93) {
-                fixture.cacheBudget.setMaxBytes(random.nextInt(2000));
+                fixture.cacheBudget.setSpareBytes(random.nextInt(2000));
             } else {
                 assertReads();
             }

@@ -148,6 +148,10 @@ public final class ShardLog {
         return edgeStore.getDiskBytes() + banRecords.getDiskBytes();
     }
 
+    public long getMemoryBytes() {
+        return edgeStore.getMemoryBytes() + banRecords.getMemoryBytes();
+    }
+
     public boolean needsCheckpoint() {
         return stages.getChunks().needsCheckpoint() || edgeStore.needsCheckpoint() || banRecords.needsCheckpoint();
     }

@@ -1,0 +1,168 @@
+package io.stitchgraph.storage.edge;
+
+import static io.stitchgraph.storage.edge.StoreFixture.createBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.storage.edge.StoreFixture.TextEdge;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How much of the files a read needs, and how much memory makes that possible. */
+class EdgeReadCostTest {
+    private static final int EDGE_COUNT = 20_000;
+    private static final int HUB_DEGREE = 200_000;
+    private static final int MAX_DEGREE = 30;
+
+    private final StoreFixture fixture = new StoreFixture(1, StoreLimits.DEFAULT);
+
+    /** Both nodes have edges in each of three runs and in memory. */
+    @Test
+    void readsNoMoreOfHubThanOfNodeJustAboveCap() {
+        for (int part = 0; part < 4; part++) {
+            fixture.addBatch(createBatch(1 + part, createStar("hub", part * HUB_DEGREE / 4, HUB_DEGREE / 4)));
+            fixture.addBatch(createBatch(1 + part, createStar("small", part * 8, 8)));
+            if (part < 3) {
+                fixture.writeCheckpoint("checkpoint-" + part);
+            }
+        }
+        loadFilters();
+
+        long smallReadCount = countReads(() -> assertIsAboveCap("small", 4));
+        // The first entries of a node can straddle two blocks of each run.
+        assertThat(countReads(() -> assertIsAboveCap("hub", 4))).isBetween(3L, smallReadCount + 3);
+        assertThat(smallReadCount).isLessThanOrEqualTo(6);
+        assertThat(fixture.countEdges("hub", 4)).isEqualTo(HUB_DEGREE);
+        assertThat(fixture.countEdges("hub", 1)).isEqualTo(HUB_DEGREE / 4);
+    }
+
+    /** One run has the edges of all three phases, in over 400 blocks. */
+    @Test
+    void readsOnlyBlocksWithEdgesOfHubBeforeItsGrowthAndAfterItsRemoval() {
+        fixture.addBatch(createBatch(1, createStar("hub", 0, 5)));
+        fixture.addBatch(createBatch(2, createStar("hub", 5, HUB_DEGREE)));
+        fixture.store.addRemoval(new Removal(3, List.of(new RemovalRule.Nodes(List.of("hub".getBytes(UTF_8))))));
+        fixture.addBatch(createBatch(4, createStar("hub", 3, 7)));
+        fixture.writeCheckpoint("checkpoint");
+        loadFilters();
+
+        assertThat(countReads(() -> assertThat(readNode("hub", 1).edges()).hasSize(5)))
+                .isLessThanOrEqualTo(7);
+        assertThat(countReads(() -> assertThat(readNode("hub", 4).edges()).hasSize(7)))
+                .isLessThanOrEqualTo(9);
+    }
+
+    @Test
+    void sortsEachUnflushedEdgeOnlyFewTimesForManyReads() {
+        var tail = new Tail(_ -> {});
+        Set<Chunk> sortedParts = new HashSet<>();
+        var record = new byte[100];
+        for (int count = 0; count < 10_000; count++) {
+            tail.addEdges(count, record, 0, record.length);
+            List<Chunk> parts = tail.listParts();
+            assertThat(parts).hasSizeLessThan(32);
+            assertThat(parts.stream().mapToInt(Chunk::getInputBytes).sum()).isEqualTo(tail.getByteCount());
+            sortedParts.addAll(parts);
+        }
+        assertThat(sortedParts.stream().mapToLong(Chunk::getInputBytes).sum()).isLessThan(8L * tail.getByteCount());
+    }
+
+    /** The filters accept about 1% of the new entries, those of a hub like any others. */
+    @Test
+    void readsOneBlockForEachRepeatAndAlmostNoneForNewEdges() {
+        List<TextEdge> hubEdges = createStar("hub", 0, 6 * EDGE_COUNT);
+        fixture.addBatch(createBatch(7, hubEdges.subList(0, 5 * EDGE_COUNT)));
+        fixture.writeCheckpoint("checkpoint");
+        fixture.server.crash();
+        fixture.startServer();
+        assertThat(fixture.restoreCheckpoint("checkpoint")).isNull();
+        loadFilters();
+
+        byte[] newEdges = createBatch(8, hubEdges.subList(5 * EDGE_COUNT, 6 * EDGE_COUNT));
+        assertThat(countReads(() -> assertThat(fixture.dropRepeats(newEdges)).isEqualTo(newEdges)))
+                .isLessThan(2 * EDGE_COUNT * 12 / 1000);
+        byte[] repeats = createBatch(8, hubEdges.subList(0, 100));
+        assertThat(countReads(() -> assertThat(fixture.dropRepeats(repeats)).isEmpty()))
+                .isBetween(100L, 202L);
+        byte[] earlierWrites = createBatch(6, hubEdges.subList(0, 100));
+        assertThat(fixture.dropRepeats(earlierWrites)).isEqualTo(earlierWrites);
+    }
+
+    @Test
+    void neitherReadsFilesNorHoldsFiltersForBatchesOfLeader() {
+        byte[] batch = createBatch(1, createStar("hub", 0, EDGE_COUNT));
+        fixture.addBatch(batch);
+        fixture.writeCheckpoint("first");
+
+        assertThat(countReads(() -> {
+                    fixture.addBatch(batch);
+                    fixture.writeCheckpoint("second");
+                }))
+                .isZero();
+        assertThat(fixture.cacheBudget.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void holdsFiltersOnlyWithinBudgetAndWhileTheyAreUsed() {
+        byte[] batch = createBatch(1, createStar("hub", 0, EDGE_COUNT));
+        fixture.addBatch(batch);
+        fixture.writeCheckpoint("checkpoint");
+        loadFilters();
+        long allBytes = fixture.cacheBudget.getUsedBytes();
+        assertThat(allBytes).isBetween(3L * EDGE_COUNT, 5L * EDGE_COUNT);
+
+        fixture.cacheBudget.setSpareBytes(allBytes);
+        fixture.cacheBudget.setJobBytes(allBytes / 2);
+        loadFilters();
+        assertThat(fixture.cacheBudget.getUsedBytes()).isBetween(1L, allBytes / 2);
+        fixture.cacheBudget.setJobBytes(allBytes);
+        assertThat(fixture.cacheBudget.getUsedBytes()).isZero();
+        assertThat(fixture.dropRepeats(createBatch(2, createStar("hub", 0, 50))))
+                .isEmpty();
+        assertThat(readNode("leaf:7", 1).edges()).hasSize(1);
+
+        fixture.cacheBudget.setJobBytes(0);
+        fixture.runFor(Duration.ofSeconds(2));
+        loadFilters();
+        assertThat(fixture.cacheBudget.getUsedBytes()).isEqualTo(allBytes);
+        fixture.runFor(Duration.ofMinutes(2));
+        assertThat(fixture.cacheBudget.getUsedBytes()).isZero();
+
+        loadFilters();
+        fixture.store.close();
+        assertThat(fixture.cacheBudget.getUsedBytes()).isZero();
+    }
+
+    /** Half of the edges end at center. */
+    private static List<TextEdge> createStar(String center, int firstLeaf, int leafCount) {
+        return IntStream.range(firstLeaf, firstLeaf + leafCount)
+                .mapToObj(index -> index % 2 == 0
+                        ? new TextEdge(center, "leaf:" + index, "link")
+                        : new TextEdge("leaf:" + index, center, "link"))
+                .toList();
+    }
+
+    private Neighborhood readNode(String key, long version) {
+        return fixture.readNeighborhoods(List.of(key), version, MAX_DEGREE, 1).getFirst();
+    }
+
+    private void assertIsAboveCap(String key, long version) {
+        assertThat(readNode(key, version)).isEqualTo(new Neighborhood(MAX_DEGREE + 1, List.of()));
+    }
+
+    private void loadFilters() {
+        fixture.dropRepeats(new byte[0]);
+        readNode("absent", 0);
+        fixture.runFor(Duration.ofSeconds(2));
+    }
+
+    private long countReads(Runnable action) {
+        long startCount = fixture.server.getDisk().getReadCount();
+        action.run();
+        return fixture.server.getDisk().getReadCount() - startCount;
+    }
+}
