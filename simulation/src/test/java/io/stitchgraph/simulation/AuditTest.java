@@ -12,7 +12,6 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
-import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -237,14 +235,16 @@ class AuditTest {
         byte[] bytes = Keys.encodeKey(key);
         batch.addKey(bytes, 0, bytes.length, version);
         int shardId = scripted.cluster.getShardId(key);
-        getReplica(scripted.getLeaderId(shardId), shardId).findIndex(version).findNodes(batch);
+        scripted.getReplica(scripted.getLeaderId(shardId), shardId)
+                .findIndex(version)
+                .findNodes(batch);
         assertThat(batch.getLabel(0)).isNotEqualTo(Labels.NONE);
         return batch.getLabel(0);
     }
 
     private void plantDeltas(List<Integer> serverIds, ByteWriter deltas) {
         for (int serverId : serverIds) {
-            getReplica(serverId, PAIR_SHARD)
+            scripted.getReplica(serverId, PAIR_SHARD)
                     .findIndex(version)
                     .applyDeltas(version, new ByteReader(deltas.toByteArray()));
         }
@@ -254,16 +254,9 @@ class AuditTest {
         var writer = new ByteWriter();
         new Edge(Keys.encodeKey(source), Keys.encodeKey(target), Keys.encodeKey("link")).encode(writer);
         for (int serverId : scripted.getReplicaIds(PAIR_SHARD)) {
-            getReplica(serverId, PAIR_SHARD)
+            scripted.getReplica(serverId, PAIR_SHARD)
                     .findEdgeStore()
                     .addEdges(version, writer.toByteArray(), 0, writer.getLength());
         }
-    }
-
-    /** A server offers no way to change its replicas, so this reads private fields. */
-    private ShardReplica getReplica(int serverId, int shardId) {
-        Map<?, ?> shards = FieldSupport.extraction()
-                .fieldValue("protocol.replicas.shards", Map.class, scripted.cluster.getIncarnation(serverId));
-        return (ShardReplica) shards.get(shardId);
     }
 }

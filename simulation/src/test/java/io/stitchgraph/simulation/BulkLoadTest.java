@@ -48,6 +48,56 @@ class BulkLoadTest {
         scripted.recoverAndAudit();
     }
 
+    /** The hub's shard receives most entries, so the other workers wait for it. */
+    @Test
+    void storesReverseEntriesOnEveryReplicaDespiteCrashDuringLabeling() {
+        List<TextEdge> edges = new ArrayList<>(drawEdges(1, 500, 100));
+        IntStream.range(0, 3_000).forEach(index -> edges.add(createEdge("leaf:" + "x".repeat(200) + index, "hub:0")));
+        edges.add(createEdge("hub:0", "hub:0"));
+        BulkLoader loader = startLoad(edges);
+        int hubLeaderId = scripted.getLeaderId(scripted.cluster.getShardId("hub:0"));
+        scripted.cluster.waitUntil(
+                "a load is labeling",
+                LOAD_TIMEOUT,
+                () -> scripted.cluster.getServerIds().stream()
+                        .anyMatch(id -> scripted.cluster
+                                .getIncarnation(id)
+                                .listActivities()
+                                .contains("labeling")));
+        scripted.runFor(Duration.ofMillis(5));
+        scripted.getServer(hubLeaderId).crash();
+        scripted.cluster.startServer(hubLeaderId);
+
+        OperationRecord load = waitForEnd(loader);
+        scripted.cluster.waitUntilReady();
+        scripted.runFor(Duration.ofSeconds(2));
+
+        assertThat(load.attempt().number()).isGreaterThan(1);
+        long version = load.result().version();
+        for (String key : Stream.concat(
+                        Stream.of("hub:0"), edges.stream().limit(50).map(TextEdge::target))
+                .toList()) {
+            long expectedDegree = edges.stream()
+                    .filter(edge -> edge.source().equals(key) || edge.target().equals(key))
+                    .distinct()
+                    .count();
+            assertThat(countEdgesOnEachReplica(key, version))
+                    .containsExactly(expectedDegree, expectedDegree, expectedDegree);
+            assertThat(countEdgesOnEachReplica(key, version - 1)).containsExactly(0L, 0L, 0L);
+        }
+    }
+
+    private List<Long> countEdgesOnEachReplica(String key, long version) {
+        int shardId = scripted.cluster.getShardId(key);
+        List<Long> degrees = new ArrayList<>();
+        scripted.getReplicaIds(shardId)
+                .forEach(serverId -> scripted.getReplica(serverId, shardId)
+                        .findEdgeStore()
+                        .countEdges(Keys.encodeKey(key), version, degrees::add));
+        scripted.runFor(Duration.ofMillis(100));
+        return degrees;
+    }
+
     @Test
     void keepsIdsOfUntouchedAndLargestComponents() {
         writeEdges(Stream.of(createChain("large", 20), createChain("small", 5), createChain("untouched", 3))

@@ -7,10 +7,13 @@ import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.assertj.core.util.introspection.FieldSupport;
 
 /** A ready cluster with tiny limits, for scripted faults. {@link #recoverAndAudit} applies the simulation's oracle. */
 final class ScriptedCluster {
@@ -106,6 +109,13 @@ final class ScriptedCluster {
     /** Retries until a fresh read succeeds. */
     Components.NodeState readNode(int serverId, String key) {
         return client.retryCall(() -> sendFreshRead(serverId, key)).nodes().getFirst();
+    }
+
+    /** A server offers no way to reach its replicas, so this reads private fields. */
+    ShardReplica getReplica(int serverId, int shardId) {
+        Map<?, ?> shards = FieldSupport.extraction()
+                .fieldValue("protocol.replicas.shards", Map.class, cluster.getIncarnation(serverId));
+        return (ShardReplica) shards.get(shardId);
     }
 
     long getCounter(String name) {

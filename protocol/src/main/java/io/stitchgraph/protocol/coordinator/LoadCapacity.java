@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * docs/sizing.md, because the check is repeated while the load grows.
  */
 public final class LoadCapacity {
-    /** A stored edge, in relation to its encoding in an upload. */
+    /** A stored edge in one direction, in relation to its encoding in an upload. */
     private static final double DISK_BYTES_PER_UPLOADED_BYTE = 0.2;
 
     /** The labeling's scratch files, which one replica of each shard writes. */
@@ -48,7 +48,8 @@ public final class LoadCapacity {
                 0,
                 Math.max(declaredNodeCount, staged.estimateNodeCount())
                         - context.view().getOverview().nodeCount());
-        double edgeDiskBytes = DISK_BYTES_PER_UPLOADED_BYTE * (totalBytes - staged.getByteCount())
+        // The reverse entries of all edges follow the upload.
+        double edgeDiskBytes = DISK_BYTES_PER_UPLOADED_BYTE * (2 * totalBytes - staged.getByteCount())
                 + SCRATCH_BYTES_PER_UPLOADED_BYTE * totalBytes;
         return findRefusal(context, newNodeCount, (double) staged.getMeanKeyBytes() * newNodeCount, 0, edgeDiskBytes);
     }

@@ -22,9 +22,6 @@ final class BlockChannel {
     /** Longer than the coordinator's timeout, so that this one ends only a job with a broken link between workers. */
     private static final int TIMEOUT_TICKS = 50;
 
-    /** 40 MB/s, which is below the speed of a slow link, so that no queue forms ahead of a check's frames. */
-    private static final long PACED_NANOS_PER_BYTE = 25;
-
     private static final class SentBlock {
         final BlockId id;
         final Bytes records;
@@ -171,10 +168,7 @@ final class BlockChannel {
         if (group.getServerId(block.id.receiverId()) == host.getServerId()) {
             send.run();
         } else {
-            host.getNetworkPacer().submitTask(() -> {
-                send.run();
-                return PACED_NANOS_PER_BYTE * block.records.length();
-            });
+            host.paceTransfer(block.records.length(), send);
         }
     }
 }

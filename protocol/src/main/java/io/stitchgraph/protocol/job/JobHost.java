@@ -23,6 +23,9 @@ import java.util.function.Predicate;
  * assigned to it. docs/internals/restitch.md describes the protocol. Owned by the event loop.
  */
 public final class JobHost {
+    /** 40 MB/s, which is below the speed of a slow link, so that no queue forms ahead of a check's frames. */
+    private static final long PACED_NANOS_PER_BYTE = 25;
+
     private static final long TICK_NANOS = 100 * MILLISECOND;
 
     private final int serverId;
@@ -115,8 +118,12 @@ public final class JobHost {
         return platform;
     }
 
-    Pacer getNetworkPacer() {
-        return networkPacer;
+    /** Runs send, which sends byteCount bytes, once the workers' share of the network allows it. */
+    void paceTransfer(int byteCount, Runnable send) {
+        networkPacer.submitTask(() -> {
+            send.run();
+            return PACED_NANOS_PER_BYTE * byteCount;
+        });
     }
 
     Pacer getLoopPacer() {

@@ -197,6 +197,11 @@ public final class Worker {
         submitLoopTask(() -> call.accept(result -> submitTask(() -> next.accept(result))));
     }
 
+    /** Like {@link #callOnLoop}, for a call that sends byteCount bytes. It yields to checks as the blocks of an exchange do. */
+    public <T> void sendOnLoop(int byteCount, Consumer<Consumer<T>> call, Consumer<T> next) {
+        callOnLoop(onDone -> host.paceTransfer(byteCount, () -> runTask(() -> call.accept(onDone))), next);
+    }
+
     /**
      * Calls slice on the event loop until it returns false, and yields to checks. A slice should take about 50
      * microseconds. It may use the program's state unless another chain of continuations does so meanwhile.

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** What {@link BulkLoadJob} asks of each {@link LoadProgram}, in this order. The last kind repeats. */
 sealed interface LoadCommand {
-    /** Finds the components of the load's own edges. The result is the shard's numbers of edges and of keys. */
+    /** Finds the components of the load's own edges, and stages their reverse entries. The result is the shard's numbers of edges and of keys. */
     record LabelEdges() implements LoadCommand {}
 
     /** Looks up the keys at version. The result is the number of labels that the shard needs, and the count and bytes of its new keys. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.core.Keys;
 import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -23,11 +24,13 @@ import io.stitchgraph.protocol.restitch.VertexLookup;
 import io.stitchgraph.protocol.restitch.VertexSums;
 import io.stitchgraph.protocol.restitch.Vertices;
 import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.storage.edge.EdgeCursor;
 import io.stitchgraph.storage.edge.EdgeSnapshot;
 import io.stitchgraph.storage.edge.EdgeStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ final class LoadProgram implements JobProgram {
     private final LongSupplier spareReplicaBytes;
     private final Worker worker;
     private final long operationId;
+    private final Partitioner partitioner;
     private final StageCalls stageCalls;
     private final ReplicaReader replica;
     private final LiveSummaries summaries;
@@ -70,7 +74,8 @@ final class LoadProgram implements JobProgram {
                 new LiveSummaries(worker, replica, gateway, context.platform().loop());
         this.replica = replica;
         this.operationId = operationId;
-        labeler = new GraphLabeler(worker, context.partitioner());
+        partitioner = context.partitioner();
+        labeler = new GraphLabeler(worker, partitioner);
         keys = labeler.getKeys();
         forest = new GroupForest(worker, context.settings().heavyThreshold());
         largestGroups = new LargestGroups(forest, context.settings().heavyThreshold());
@@ -100,16 +105,32 @@ final class LoadProgram implements JobProgram {
     }
 
     private void labelEdges() {
-        replica.pollReplica(
-                "have all edges of the load",
-                this::openSnapshot,
-                edges -> labeler.labelEdges(
-                        () -> edges.openCursor(0, 1, worker.getBufferBytes()),
-                        worker::setProgress,
-                        () -> worker.finishCommand(new ByteWriter()
-                                .writeVarint(labeler.getEdgeCount())
-                                .writeVarint(keys.getCount())
-                                .toByteArray())));
+        replica.pollReplica("have all edges of the load", this::openSnapshot, edges -> {
+            Supplier<EdgeCursor> openCursor = () -> edges.openCursor(0, 1, worker.getBufferBytes());
+            int[] runningCount = {2};
+            Runnable finishPart = () -> {
+                if (--runningCount[0] == 0) {
+                    finishLabeling();
+                }
+            };
+            new ReverseEntrySender(worker, stageCalls, partitioner, operationId, openCursor.get(), finishPart)
+                    .sendEntries();
+            labeler.labelEdges(openCursor, worker::setProgress, finishPart);
+        });
+    }
+
+    /** The stage has grown meanwhile, and the snapshot pins the files that its merges have replaced. */
+    private void finishLabeling() {
+        byte[] result = new ByteWriter()
+                .writeVarint(labeler.getEdgeCount())
+                .writeVarint(keys.getCount())
+                .toByteArray();
+        worker.<byte[]>callOnLoop(
+                onDone -> {
+                    requireNonNull(snapshot).close();
+                    onDone.accept(result);
+                },
+                worker::finishCommand);
     }
 
     private @Nullable EdgeSnapshot openSnapshot(ShardReplica shard) {

@@ -81,6 +81,7 @@ public final class MessageCodec {
             new Type<>(110, JobMessage.class, JobMessage::decode),
             new Type<>(100, StageRequest.AppendEdges.class, StageRequest.AppendEdges::decode),
             new Type<>(101, StageRequest.SealEdges.class, StageRequest.SealEdges::decode),
+            new Type<>(200, StageRequest.AppendReverseEntries.class, StageRequest.AppendReverseEntries::decode),
             new Type<>(102, StageRequest.AppendChunks.class, StageRequest.AppendChunks::decode),
             new Type<>(103, StageRequest.CommitLoad.class, StageRequest.CommitLoad::decode),
             new Type<>(104, StageRequest.DropEdges.class, StageRequest.DropEdges::decode),

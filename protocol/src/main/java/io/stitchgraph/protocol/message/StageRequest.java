@@ -54,6 +54,23 @@ public sealed interface StageRequest extends GroupRequest {
         }
     }
 
+    /** Adds the records of reverse entries to a sealed load. The response's value is 1, or 0 if the load is not sealed. */
+    record AppendReverseEntries(long operationId, Bytes records) implements ShardRecord {
+        static AppendReverseEntries decode(ByteReader reader) {
+            return new AppendReverseEntries(reader.readVarint(), Bytes.decode(reader));
+        }
+
+        @Override
+        public int getPayloadBytes() {
+            return records.length();
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            records.encode(writer.writeVarint(operationId));
+        }
+    }
+
     /** Adds those of chunks that continue a stage. The response's value is the stage's number of chunks. */
     record AppendChunks(long stageId, int firstIndex, List<byte[]> chunks) implements ShardRecord {
         static AppendChunks decode(ByteReader reader) {

@@ -160,6 +160,7 @@ class MessageCodecTest {
             new StageRequest.AppendEdges(1, 2, Bytes.EMPTY),
             new StageRequest.SealEdges(1, 2, LoadReceipts.EMPTY.withCount(3, 4)),
             new StageRequest.AppendChunks(1, 2, List.of(new byte[] {3})),
+            new StageRequest.AppendReverseEntries(1, Bytes.EMPTY),
             new StageRequest.CommitLoad(1, 2, 3),
             new StageRequest.DropEdges(1, 2),
             new StageRequest.DropChunks(1),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.job.JobCluster;
 import io.stitchgraph.protocol.job.model.WorkerReport;
 import io.stitchgraph.storage.edge.EdgeCursor;
@@ -220,6 +221,11 @@ class GraphLabelerTest {
         @Override
         public int getTypeLength() {
             return 1;
+        }
+
+        @Override
+        public void writeReverseRecord(ByteWriter writer) {
+            throw new UnsupportedOperationException("the labeler reads no reverse entries");
         }
 
         @Override

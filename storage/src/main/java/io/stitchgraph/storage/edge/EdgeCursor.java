@@ -1,5 +1,8 @@
 package io.stitchgraph.storage.edge;
 
+import io.stitchgraph.platform.ByteWriter;
+import java.util.Arrays;
+
 /**
  * Reads distinct edges of an {@link EdgeSnapshot}, without allocating for each. It blocks, and one thread uses it at a
  * time. The getters are valid from a call of {@link #advanceEdge} that returned true until the next one.
@@ -33,6 +36,19 @@ public interface EdgeCursor {
     int getTypeOffset();
 
     int getTypeLength();
+
+    default boolean isSelfLoop() {
+        return Arrays.equals(
+                getArray(),
+                getSourceOffset(),
+                getSourceOffset() + getSourceLength(),
+                getArray(),
+                getTargetOffset(),
+                getTargetOffset() + getTargetLength());
+    }
+
+    /** Writes the record of the edge's reverse entry: see {@link EdgeBatch}. */
+    void writeReverseRecord(ByteWriter writer);
 
     /** Returns the edge's first version since it was last absent, or 0 in a stage. */
     long getVersion();

@@ -88,6 +88,11 @@ final class SnapshotCursor implements EdgeCursor {
     }
 
     @Override
+    public void writeReverseRecord(ByteWriter writer) {
+        edge.writeReverseRecord(writer);
+    }
+
+    @Override
     public long getVersion() {
         return firstVersion;
     }

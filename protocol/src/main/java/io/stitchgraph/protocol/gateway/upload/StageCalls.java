@@ -28,7 +28,9 @@ import java.util.function.Consumer;
  * INVALID_ARGUMENT. Owned by the event loop.
  */
 public final class StageCalls {
-    private static final int CALL_BYTES = 128 << 10;
+    /** The size of a full call, which keeps its log entry and its time on the event loop small. */
+    public static final int CALL_BYTES = 128 << 10;
+
     private static final long RETRY_NANOS = 10 * MILLISECOND;
 
     /** A replica that takes longer than this after the majority will refuse reads for a while after the switch. */
@@ -69,6 +71,17 @@ public final class StageCalls {
                         load.id(),
                         load.recoveryRevision(),
                         load.receipts().selectShard(shardId, context.settings().shardCount())),
+                isCancelled,
+                callback,
+                response -> callback.handleSuccess(response.value() != 0));
+    }
+
+    /** Passes true once the records of reverse entries are durable in a sealed load, and false if the load is not sealed. */
+    public void appendReverseEntries(
+            long operationId, int shardId, Bytes records, BooleanSupplier isCancelled, Callback<Boolean> callback) {
+        callLeader(
+                shardId,
+                new StageRequest.AppendReverseEntries(operationId, records),
                 isCancelled,
                 callback,
                 response -> callback.handleSuccess(response.value() != 0));

@@ -113,6 +113,9 @@ public final class StageLeader {
                 caller.sendResult(computeCoverage(check).ordinal(), Bytes.EMPTY);
             case StageRequest.AppendEdges append -> admitCall(caller, assignReceiptId(append));
             case StageRequest.SealEdges seal -> admitCall(caller, seal);
+            // The copy releases the frame, as for edges.
+            case StageRequest.AppendReverseEntries(long operationId, Bytes records) ->
+                admitCall(caller, new StageRequest.AppendReverseEntries(operationId, records.copy()));
             case StageRequest.AppendChunks append -> admitCall(caller, append);
             default ->
                 caller.sendInvalid("a shard takes no " + groupRequest.getClass().getSimpleName());
@@ -167,6 +170,12 @@ public final class StageLeader {
                 yield new Answer(caller, index, 0, Bytes.wrap(payload));
             }
             case StageRequest.SealEdges seal -> new Answer(caller, index, stages.isComplete(seal) ? 1 : 0, Bytes.EMPTY);
+            case StageRequest.AppendReverseEntries append ->
+                new Answer(
+                        caller,
+                        index,
+                        stages.getLoadState(append.operationId()) == ShardStages.LoadState.SEALED ? 1 : 0,
+                        Bytes.EMPTY);
             case StageRequest.AppendChunks append ->
                 new Answer(caller, index, stages.getChunks().getChunkCount(append.stageId()), Bytes.EMPTY);
             default -> throw new IllegalArgumentException("no caller sends " + record);

@@ -135,6 +135,11 @@ public final class ShardStages {
                     loads.put(seal.operationId(), new Load(LoadState.SEALED, revision, load.receipts()));
                 }
             }
+            case StageRequest.AppendReverseEntries(long operationId, Bytes records) -> {
+                if (getLoadState(operationId) == LoadState.SEALED) {
+                    edgeStore.addStagedEdges(operationId, records.array(), records.offset(), records.length());
+                }
+            }
             case StageRequest.AppendChunks append ->
                 chunks.addChunks(append.stageId(), append.firstIndex(), append.chunks());
             case StageRequest.CommitLoad commit -> {
