@@ -1,24 +1,29 @@
 package io.stitchgraph.server.benchmark;
 
 import static io.stitchgraph.server.benchmark.BenchmarkReplica.PARTITIONER;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.server.platform.FileDirectory;
 import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
+import io.stitchgraph.storage.edge.EdgeBatch;
 import io.stitchgraph.storage.edge.EdgeCursor;
-import io.stitchgraph.storage.edge.EdgeProbe;
 import io.stitchgraph.storage.edge.EdgeSnapshot;
 import io.stitchgraph.storage.edge.EdgeStore;
+import io.stitchgraph.storage.edge.Neighborhood;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +36,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Measures the edge stores of one server on real files. Arguments: a parent directory, HEX or BASE62, WRITE or STAGE,
- * replicaCount, distinctEdgeCount, repeatCount and edgesPerSecond for each replica. The repeats follow once the
- * distinct edges are at rest. Figures for each edge are also for each replica.
+ * replicaCount, distinctEdgeCount, repeatCount, edgesPerSecond and hubDegree. Every replica gets both entries of every
+ * edge. The repeats follow once the distinct edges are at rest, and then once more in a new period. Figures for each edge
+ * are also for each replica.
  */
 public final class EdgeStoreBenchmark {
     private static final int MAX_BACKLOG_BYTES = 96 << 20;
@@ -48,7 +53,8 @@ public final class EdgeStoreBenchmark {
     private static final int VERSION_GAP_COUNT = 3;
     private static final long VERSION_GAP = 1L << 44;
     private static final long DISK_SAMPLE_NANOS = 100_000_000;
-    private static final int PROBE_COUNT = 200_000;
+    private static final int MAX_DEGREE = 30;
+    private static final int READ_COUNT = 20_000;
     private static final byte[] START = {};
 
     private final NettyEventLoop loop;
@@ -59,6 +65,7 @@ public final class EdgeStoreBenchmark {
     private final List<BenchmarkReplica> replicas;
     private final EdgeStore store;
     private long version;
+    private long periodVersion;
     private long peakDiskBytes;
     private long diskSampleNanos;
 
@@ -93,11 +100,14 @@ public final class EdgeStoreBenchmark {
             benchmark.measureWrites("distinct", distinctEdgeCount, edgesPerSecond, arguments[2].equals("STAGE"));
             if (repeatCount > 0) {
                 benchmark.measureWrites("repeats", repeatCount, edgesPerSecond, /* isStaged= */ false);
+                benchmark.periodVersion = ++benchmark.version;
+                benchmark.measureWrites("repeats in a new period", repeatCount, edgesPerSecond, /* isStaged= */ false);
             }
             benchmark.measureRestore();
-            benchmark.measureProbes();
+            benchmark.measureReads();
             benchmark.measureScans();
             benchmark.measureCursor();
+            benchmark.measureHub(Integer.parseInt(arguments[7]));
         } finally {
             FileDirectory.open(path.getParent()).deleteEntry(path.getFileName().toString());
         }
@@ -138,34 +148,55 @@ public final class EdgeStoreBenchmark {
         long startNanos = System.nanoTime();
         int taskEdgeCount = BATCHES_PER_TASK * EdgeStream.BATCH_EDGES;
         for (long count = 0; count < edgeCount; count += taskEdgeCount) {
-            List<byte[]> batches =
-                    Stream.generate(stream::createBatch).limit(BATCHES_PER_TASK).toList();
             boolean hasGap = count > 0 && count % (edgeCount / (VERSION_GAP_COUNT + 1)) < taskEdgeCount;
+            version += hasGap ? VERSION_GAP : 0;
+            List<byte[]> writes =
+                    Stream.generate(stream::createBatch).limit(BATCHES_PER_TASK).toList();
+            byte[] batch = isStaged ? addReverseRecords(writes) : createBatch(writes);
             LockSupport.parkNanos(startNanos + count * 1_000_000_000 / edgesPerSecond - System.nanoTime());
-            loop.execute(() -> {
-                version += hasGap ? VERSION_GAP : 0;
-                batches.forEach(batch -> addBatch(batch, isStaged));
-            });
+            addBatch(batch, isStaged);
             while (sampleDisk() && callOnLoop(this::getMaxBacklogBytes) > MAX_BACKLOG_BYTES) {
                 LockSupport.parkNanos(DISK_SAMPLE_NANOS);
             }
         }
+        long loadVersion = ++version;
         loop.execute(() -> replicas.forEach(replica -> {
-            replica.store.commitStage(1, version);
+            replica.store.commitStage(1, loadVersion);
             replica.requestCheckpoint();
         }));
     }
 
-    private void addBatch(byte[] batch, boolean isStaged) {
-        version += VERSIONS_PER_BATCH;
-        for (BenchmarkReplica replica : replicas) {
-            replica.countLogBytes(batch.length);
-            if (isStaged) {
-                replica.store.addStagedEdges(1, batch, 0, batch.length);
-            } else {
-                replica.store.addEdges(version, batch, 0, batch.length);
-            }
+    /** Gives each of writes a new version. */
+    private byte[] createBatch(List<byte[]> writes) {
+        var writer = new EdgeBatch.Writer();
+        writer.markPeriod(periodVersion);
+        for (byte[] records : writes) {
+            version += VERSIONS_PER_BATCH;
+            EdgeBatch.routeEdges(version, records, 0, records.length, PARTITIONER, _ -> writer);
         }
+        return writer.toByteArray();
+    }
+
+    /** Returns the records of a batch that has one group. */
+    private byte[] addReverseRecords(List<byte[]> writes) {
+        var writer = new EdgeBatch.Writer();
+        writes.forEach(records -> EdgeBatch.routeEdges(0, records, 0, records.length, PARTITIONER, _ -> writer));
+        var reader = new ByteReader(writer.toByteArray());
+        reader.readVarint();
+        return reader.readBytes();
+    }
+
+    /** The first replica leads, and searches the repeats for all. */
+    private void addBatch(byte[] batch, boolean isStaged) {
+        byte[] logged = isStaged ? batch : awaitCall(onDone -> store.dropRepeats(batch, 0, batch.length, onDone));
+        loop.execute(() -> replicas.forEach(replica -> {
+            replica.countLogBytes(logged.length);
+            if (isStaged) {
+                replica.store.addStagedEdges(1, logged, 0, logged.length);
+            } else {
+                replica.store.addBatch(logged, 0, logged.length);
+            }
+        }));
     }
 
     private long getMaxBacklogBytes() {
@@ -181,40 +212,79 @@ public final class EdgeStoreBenchmark {
         long startNanos = System.nanoTime();
         String damage =
                 awaitCall(onDone -> store.restoreCheckpoint(replicas.getFirst().openCheckpoint(), onDone));
-        double restoreMillis = (System.nanoTime() - startNanos) / 1e6;
-        while (LongStream.range(0, 1000)
-                .anyMatch(index -> callOnLoop(() -> createProbe(stream.createEdge(index))) == null)) {
-            LockSupport.parkNanos(10_000_000);
-        }
         System.out.printf(
-                "restore: %.0f ms, filters after %.0f ms, damage=%s%n",
-                restoreMillis, (System.nanoTime() - startNanos) / 1e6, damage);
+                "restore: %.0f ms, indexes=%.2f B/edge, damage=%s%n",
+                (System.nanoTime() - startNanos) / 1e6,
+                (double) callOnLoop(store::getMemoryBytes) / distinctEdgeCount,
+                damage);
     }
 
-    private void measureProbes() {
-        List<Edge> edges = new SplittableRandom(3)
-                .longs(PROBE_COUNT, 0, distinctEdgeCount)
-                .mapToObj(stream::createEdge)
-                .toList();
-        for (int round = 0; round < 3; round++) {
-            long startNanos = System.nanoTime();
-            List<EdgeProbe> probes = callOnLoop(() -> edges.stream()
-                    .map(this::createProbe)
-                    .filter(Objects::nonNull)
-                    .toList());
-            long filterNanos = System.nanoTime() - startNanos;
-            awaitCall(onDone -> store.readProbes(probes, () -> onDone.accept(null)));
-            System.out.printf(
-                    "probes: filter=%d ns read=%d ns found=%d of %d%n",
-                    filterNanos / PROBE_COUNT,
-                    (System.nanoTime() - startNanos - filterNanos) / PROBE_COUNT,
-                    probes.stream().filter(probe -> probe.getVersion() > 0).count(),
-                    PROBE_COUNT);
+    /** Later rounds repeat 20 edges before each read, which stay unflushed. */
+    private void measureReads() {
+        var random = new SplittableRandom(3);
+        for (int round = 0; round < 4; round++) {
+            boolean hasWrites = round >= 2;
+            measureRead(hasWrites ? "node, unflushed edges" : "node", () -> {
+                if (hasWrites) {
+                    var records = new ByteWriter();
+                    random.longs(20, 0, distinctEdgeCount)
+                            .forEach(index -> stream.createEdge(index).encode(records));
+                    store.addEdges(++version, records.getArray(), 0, records.getLength());
+                }
+                return stream.drawKey(random);
+            });
         }
     }
 
-    private EdgeProbe createProbe(Edge edge) {
-        return store.createProbe(edge, PARTITIONER.hashKey(edge.source()), PARTITIONER.hashKey(edge.target()));
+    private void measureHub(int hubDegree) throws IOException {
+        byte[] hub = "ip:100.64.0.1".getBytes(US_ASCII);
+        byte[] smallHub = "ip:100.64.0.2".getBytes(US_ASCII);
+        addStar(hub, hubDegree);
+        addStar(smallHub, MAX_DEGREE + 1);
+        waitUntilQuiet(Duration.ofSeconds(22));
+        for (int round = 0; round < 2; round++) {
+            measureRead("degree " + (MAX_DEGREE + 1), () -> smallHub);
+            measureRead("degree " + hubDegree, () -> hub);
+        }
+        long startNanos = System.nanoTime();
+        long degree = awaitCall(callback -> store.countEdges(hub, version, callback));
+        System.out.printf("count: %d edges in %.0f ms%n", degree, (System.nanoTime() - startNanos) / 1e6);
+    }
+
+    private void addStar(byte[] center, int degree) {
+        var records = new ByteWriter();
+        for (int index = 1; index <= degree; index++) {
+            new Edge(("leaf:" + index).getBytes(US_ASCII), center, "link".getBytes(US_ASCII)).encode(records);
+            if (index % 1000 == 0 || index == degree) {
+                addBatch(createBatch(List.of(records.toByteArray())), /* isStaged= */ false);
+                records.truncate(0);
+            }
+        }
+    }
+
+    /** Times calls of one node each from the loop, so they include both handoffs. nextKey runs on the loop. */
+    private void measureRead(String name, Supplier<byte[]> nextKey) {
+        var nanos = new long[READ_COUNT];
+        Arrays.setAll(
+                nanos,
+                _ -> this.<Long>awaitCall(onDone -> {
+                    List<byte[]> keys = List.of(nextKey.get());
+                    long startNanos = System.nanoTime();
+                    store.readNeighborhoods(
+                            keys, version, MAX_DEGREE, 1, _ -> onDone.accept(System.nanoTime() - startNanos));
+                }));
+        Arrays.sort(nanos);
+        List<byte[]> keys = callOnLoop(
+                () -> Stream.generate(nextKey).limit(EdgeStore.MAX_SOURCE_COUNT).toList());
+        long startNanos = System.nanoTime();
+        this.<List<Neighborhood>>awaitCall(
+                onDone -> store.readNeighborhoods(keys, version, MAX_DEGREE, Integer.MAX_VALUE, onDone));
+        System.out.printf(
+                "read of %s: p50=%.0f p99=%.0f us, in a batch %.1f us%n",
+                name,
+                nanos[READ_COUNT / 2] / 1e3,
+                nanos[READ_COUNT * 99 / 100] / 1e3,
+                (System.nanoTime() - startNanos) / 1e3 / keys.size());
     }
 
     private void measureScans() {
@@ -241,6 +311,7 @@ public final class EdgeStoreBenchmark {
         }
         System.out.printf(
                 "cursor: %d edges at %.1f million/s%n", edgeCount, edgeCount * 1e3 / (System.nanoTime() - startNanos));
+        loop.execute(snapshot::close);
     }
 
     /** Returns after delay, as soon as the process has written nothing for two seconds. */

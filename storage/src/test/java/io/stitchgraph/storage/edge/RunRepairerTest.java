@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,10 @@ class RunRepairerTest {
         final Map<String, FileChecksums> checksumsByName = new HashMap<>();
 
         Replica(long seed, int versionCount, boolean hasStage) {
-            fixture = new StoreFixture(seed, SMALL_LIMITS);
+            this(seed, fixture -> addVersions(fixture, seed, versionCount, hasStage));
+        }
+
+        private static void addVersions(StoreFixture fixture, long seed, int versionCount, boolean hasStage) {
             var random = new Random(seed);
             for (int version = 1; version <= versionCount; version++) {
                 // The repeated edges must keep their first version.
@@ -50,6 +54,11 @@ class RunRepairerTest {
             if (hasStage) {
                 fixture.addStagedEdges(2, createEdges(0, 10, 5));
             }
+        }
+
+        Replica(long seed, Consumer<StoreFixture> addContent) {
+            fixture = new StoreFixture(seed, SMALL_LIMITS);
+            addContent.accept(fixture);
             fixture.writeCheckpoint(CHECKPOINT);
             rows = listRows();
             editor = new DiskEditor(fixture.server.getDisk());
@@ -191,6 +200,31 @@ class RunRepairerTest {
         assertThat(own.repairFrom(List.of(new Replica(20, 6, false)))).isTrue();
         assertThat(own.listRows()).isEqualTo(own.rows);
         assertThat(own.countStoredEdges()).isEqualTo(own.rows.size());
+    }
+
+    /** The repaired store merges before its log has the removal, and must not take the later write for a repeat. */
+    @Test
+    void keepsPeersVersionsApartUntilTheirRemovalIsApplied() {
+        var edges = createEdges(0, 10, 5);
+        var removal = new Removal(20, List.of(new RemovalRule.VersionRange(10, 10)));
+        var own = new Replica(1, fixture -> fixture.addEdges(10, edges));
+        var peer = new Replica(2, fixture -> {
+            fixture.addEdges(10, edges);
+            fixture.store.addRemoval(removal);
+            fixture.addEdges(30, edges);
+        });
+        own.listRunPaths().forEach(own.editor::deleteFile);
+        assertThat(own.repairFrom(List.of(peer))).isTrue();
+
+        own.fixture.addEdges(5, createEdges(100, 1100, 5));
+        own.fixture.runWithCheckpoints(Duration.ofSeconds(30));
+        own.fixture.addBatch(StoreFixture.createBatch(5, createEdges(100, 1100, 5)));
+        own.fixture.runWithCheckpoints(Duration.ofSeconds(30));
+        assertThat(own.fixture.store.getRunCount()).isEqualTo(1);
+        own.fixture.store.addRemoval(removal);
+
+        assertThat(own.listRows()).containsAll(peer.rows);
+        assertThat(peer.rows).hasSameSizeAs(edges).allMatch(row -> row.version() == 30);
     }
 
     @Test
