@@ -6,8 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * The memory outside the heap that the caches of one server may use: whatever its indexes and its jobs leave. Owned by the
- * event loop.
+ * The memory outside the heap that the caches of one server may use: half of what its indexes and its jobs leave. The
+ * other half covers the dropped entries that await the garbage collector. Owned by the event loop.
  */
 public final class CacheBudget {
     /** Something in a cache. */
@@ -41,7 +41,7 @@ public final class CacheBudget {
 
     /** Returns whether entry fits, which then counts until it is released or evicted. */
     public boolean reserveEntry(Entry entry) {
-        if (entry.getByteCount() > spareBytes - jobBytes - usedBytes) {
+        if (entry.getByteCount() > getMaxBytes() - usedBytes) {
             return false;
         }
         entries.add(entry);
@@ -55,8 +55,12 @@ public final class CacheBudget {
         }
     }
 
+    private long getMaxBytes() {
+        return (spareBytes - jobBytes) / 2;
+    }
+
     private void evictExcess() {
-        while (!entries.isEmpty() && usedBytes > spareBytes - jobBytes) {
+        while (!entries.isEmpty() && usedBytes > getMaxBytes()) {
             Entry largest = Collections.max(entries, Comparator.comparingLong(Entry::getByteCount));
             releaseEntry(largest);
             largest.evictEntry();

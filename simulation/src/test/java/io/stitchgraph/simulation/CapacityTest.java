@@ -142,7 +142,7 @@ class CapacityTest {
             call = writeEdgesOfType("type" + typeCount++);
             script.runFor(Duration.ofSeconds(1));
             peakFilterBytes = Math.max(peakFilterBytes, getGauge("edge_filter_bytes"));
-            assertThat(getGauge("edge_filter_bytes")).isLessThanOrEqualTo(10_000);
+            assertThat(getGauge("edge_filter_bytes")).isLessThanOrEqualTo(5_000);
         } while (call.isSuccessful() && typeCount < 200);
 
         assertRefusal(call, "is full: its indexes use");

@@ -115,11 +115,11 @@ class EdgeReadCostTest {
         long allBytes = fixture.cacheBudget.getUsedBytes();
         assertThat(allBytes).isBetween(3L * EDGE_COUNT, 5L * EDGE_COUNT);
 
-        fixture.cacheBudget.setSpareBytes(allBytes);
-        fixture.cacheBudget.setJobBytes(allBytes / 2);
+        fixture.cacheBudget.setSpareBytes(2 * allBytes);
+        fixture.cacheBudget.setJobBytes(allBytes);
         loadFilters();
         assertThat(fixture.cacheBudget.getUsedBytes()).isBetween(1L, allBytes / 2);
-        fixture.cacheBudget.setJobBytes(allBytes);
+        fixture.cacheBudget.setJobBytes(2 * allBytes);
         assertThat(fixture.cacheBudget.getUsedBytes()).isZero();
         assertThat(fixture.dropRepeats(createBatch(2, createStar("hub", 0, 50))))
                 .isEmpty();
