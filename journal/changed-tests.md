@@ -88,7 +88,7 @@ predecessor, and either copy can have been the decision.
 | Checker rule 1 | A repeated edge is judged as a read | As strict for the promise: a majority already has that edge. `HistoryCheckerTest` fails it after 2 s, and a new edge at once. The 2 s are a known issue. |
 | Checker rule 22 | Accepts "this server is stopping" | As strict for every other 503. It holds only on a stream of a server between its `SIGTERM` and its restart, with a test for three other cases. |
 | `mergeDoesNotHideDamage` | 21 s instead of 1 s | The same assertions. The merge waits up to 20 s for an idle store, and keeps its 1 s. A case with 3,000 edges and 1 s was tried, and reported no damage in that time. |
-| `EdgeProbeTest` | Under 1% of a hub's new edges read a block, instead of none | **Looser for cost,** which the stored filters' false positives make necessary: 194 of 20,000 pass, and the limit is 200. The old zero came from never searching a hub. Stricter for answers: it now checks 40,000 edges, stored and absent. |
+| `EdgeProbeTest` | Under 1% of a hub's new edges read a block, instead of none | **Looser for cost,** which the stored filters' false positives make necessary: 194 of 20,000 pass, and the limit is 200. The old zero came from never searching a hub. Stricter for answers: it now checks 40,000 edges, stored and absent. Deleted with the probe in 0.6.0: no request waits for a search of repeats now. `EdgeReadCostTest` bounds the block reads of the search that remains. |
 | `EdgeStoreTest` | Counts runs, and takes checkpoints while the backlog drains | As strict. A run was one file, and `EdgeDiskUseTest` bounds the files. It takes only the checkpoints that the store asks for, as a replica does. |
 | Five cases of `CheckpointTest` | No spare disk space, and so no log archive | As strict: the load and assertions are the same, and with an archive a replica need not reach the transfer that they test. `ArchiveTest` covers that path. |
 | Process tests of `cli` | See 2 processors | **Less coverage, restored for one case:** `LocalClusterIT` kills and restarts a cluster with the options for 12 processors. `ClusterCommandsTest` checks the options for up to 32 cores, and `tools` and `checker` run the warm-up. |

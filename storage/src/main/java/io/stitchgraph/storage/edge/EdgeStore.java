@@ -1,6 +1,5 @@
 package io.stitchgraph.storage.edge;
 
-import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
@@ -361,30 +360,6 @@ public final class EdgeStore implements AutoCloseable {
             }
         }
         return checksumsByName;
-    }
-
-    /**
-     * Tests the filters in memory, and returns null unless edge is probably in a run file. Recent edges are not, and
-     * after a restore the filters take some time to load. The hashes are those of the edge's keys.
-     */
-    public @Nullable EdgeProbe createProbe(Edge edge, long sourceHash, long targetHash) {
-        content.requestFilters(KeyFilter.Kind.SORT_KEYS);
-        List<FileRun> runs = content.listReadableRuns();
-        return scope.isDamaged() || runs.isEmpty()
-                ? null
-                : EdgeProbe.create(edge, sourceHash, targetHash, runs, context.partitioner);
-    }
-
-    /** Completes probes that were created in this loop task. If the store fails, some stay without a version. */
-    public void readProbes(List<EdgeProbe> probes, Runnable onDone) {
-        scope.submitTask(
-                context.readWorker,
-                () -> {
-                    probes.forEach(EdgeProbe::readRuns);
-                    return probes;
-                },
-                _ -> onDone.run(),
-                onDone);
     }
 
     /** Returns the added bytes that are not in files yet, plus a penalty for overdue merges, without the stages. */
