@@ -8,6 +8,7 @@ import io.stitchgraph.oracle.Oracle;
 import io.stitchgraph.oracle.Outcome;
 import io.stitchgraph.oracle.ReferenceGraph;
 import io.stitchgraph.oracle.Rule;
+import io.stitchgraph.oracle.StoredHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -107,7 +108,7 @@ final class HistoryChecker {
     }
 
     private void checkExchanges(Path historyFile) throws IOException {
-        var oracle = new Oracle(finalExport.graph, report);
+        var oracle = new Oracle(new StoredHistory(finalExport.graph), report);
         ReferenceGraph model = oracle.getReferenceGraph();
         var exchangeChecker = new ExchangeChecker(oracle, report);
         var majorityChecker =

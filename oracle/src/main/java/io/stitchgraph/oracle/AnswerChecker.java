@@ -6,13 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares answers, in any order, with the reference graph at the version that each names. */
 public final class AnswerChecker {
-    private final FinalGraph graph;
+    private final StoredHistory history;
     private final ReferenceGraph referenceGraph;
     private final IdChecker idChecker;
     private final Findings findings;
 
-    AnswerChecker(FinalGraph graph, ReferenceGraph referenceGraph, IdChecker idChecker, Findings findings) {
-        this.graph = graph;
+    AnswerChecker(StoredHistory history, ReferenceGraph referenceGraph, IdChecker idChecker, Findings findings) {
+        this.history = history;
         this.referenceGraph = referenceGraph;
         this.idChecker = idChecker;
         this.findings = findings;
@@ -39,7 +39,7 @@ public final class AnswerChecker {
 
     public void checkBans(String key, long version, boolean isBanned, long bannedCount, Object evidence) {
         Component component = referenceGraph.findComponent(key, version);
-        checkValue(key, "banned", graph.isBanned(key, version), isBanned, evidence);
+        checkValue(key, "banned", history.isBanned(key, version), isBanned, evidence);
         checkValue(key, "bannedCount", component == null ? 0L : component.bannedCount(), bannedCount, evidence);
     }
 
@@ -49,12 +49,13 @@ public final class AnswerChecker {
     }
 
     public ItemChecker startListing(String key, ListingKind kind, long version) {
+        FinalGraph graph = history.getExport(version);
         Component component = referenceGraph.findComponent(key, version);
         if (component == null) {
             return new ItemChecker(graph, findings, version, _ -> false, 0);
         }
         Predicate<String> isInScope = member -> component.equals(referenceGraph.findComponent(member, version))
-                && (kind != ListingKind.BANNED_MEMBERS || graph.isBanned(member, version));
+                && (kind != ListingKind.BANNED_MEMBERS || history.isBanned(member, version));
         int expectedCount = switch (kind) {
             case MEMBERS -> component.size();
             case BANNED_MEMBERS -> component.bannedCount();
@@ -65,6 +66,7 @@ public final class AnswerChecker {
 
     /** Returns the checker for an export of one shard, or of all if shardId is null. */
     public ItemChecker startExport(@Nullable Integer shardId, long version) {
+        FinalGraph graph = history.getExport(version);
         Predicate<String> isInScope = key -> shardId == null || shardId.equals(graph.findShardId(key));
         long edgeCount = graph.edgeVersions.entrySet().stream()
                 .filter(entry -> entry.getValue() <= version

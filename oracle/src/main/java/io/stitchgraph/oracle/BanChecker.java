@@ -77,7 +77,7 @@ final class BanChecker {
         }
     }
 
-    private final FinalGraph graph;
+    private final StoredHistory history;
     private final Findings findings;
 
     /** The requests that did not skip the key. */
@@ -85,8 +85,8 @@ final class BanChecker {
 
     private final Map<String, List<Request>> skippingRequestsByKey = new TreeMap<>();
 
-    BanChecker(FinalGraph graph, Findings findings) {
-        this.graph = graph;
+    BanChecker(StoredHistory history, Findings findings) {
+        this.history = history;
         this.findings = findings;
     }
 
@@ -108,7 +108,7 @@ final class BanChecker {
     void checkNodes() {
         requestsByKey.replaceAll(
                 (key, requests) -> limitSupersededRequests(key, limitEndedRequests(mergeCopies(requests))));
-        graph.banChanges.forEach(this::matchChanges);
+        history.getBanChanges().forEach(this::matchChanges);
         skippingRequestsByKey.forEach(this::checkSkips);
         requestsByKey.forEach(this::checkEffects);
     }
@@ -141,7 +141,7 @@ final class BanChecker {
     /** A request takes effect before every opposite request that certainly took effect after its basedOnVersion. */
     private List<Request> limitSupersededRequests(String key, List<Request> requests) {
         var lastVersions = new MinimumsByState();
-        graph.getBanChanges(key)
+        history.getBanChanges(key)
                 .forEach((version, isBanned) ->
                         lastVersions.getForState(isBanned).addValue(version, version));
         for (Request request : requests) {
@@ -170,7 +170,7 @@ final class BanChecker {
         unmatchedRequests.sort(Comparator.comparingLong(Request::lastVersion));
         changes.forEach((version, isBanned) -> {
             findings.addCount("ban changes", 1);
-            if (isBanned == graph.isBanned(key, version - 1)) {
+            if (isBanned == history.isBanned(key, version - 1)) {
                 findings.addViolation(Rule.BANS, "the ban change at version=" + version + " changes nothing", key);
             }
             unmatchedRequests.removeIf(request -> request.lastVersion() < version);
@@ -216,12 +216,12 @@ final class BanChecker {
         for (Request request : requests) {
             Outcome outcome = request.getOutcome();
             boolean isBanned = request.write().banned();
-            if (!outcome.isAcknowledged() || graph.isBanned(key, outcome.version()) == isBanned) {
+            if (!outcome.isAcknowledged() || history.isBanned(key, outcome.version()) == isBanned) {
                 continue;
             }
             long startVersion = Math.min(outcome.priorAcknowledgedVersion(), outcome.version());
-            boolean hasHeld = graph.isBanned(key, startVersion) == isBanned
-                    || graph.getBanChanges(key)
+            boolean hasHeld = history.isBanned(key, startVersion) == isBanned
+                    || history.getBanChanges(key)
                             .subMap(startVersion, outcome.version())
                             .containsValue(isBanned);
             boolean isContended =

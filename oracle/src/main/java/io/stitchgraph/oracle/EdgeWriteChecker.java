@@ -1,38 +1,75 @@
 package io.stitchgraph.oracle;
 
+import io.stitchgraph.oracle.StoredHistory.Lifetime;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
-/** Checks the final graph's edges against what clients sent. An unacknowledged write may have either outcome. */
+/** Checks the stored edges against what clients sent. An unacknowledged write may have either outcome. */
 final class EdgeWriteChecker {
-    private static final long ABSENT = Long.MAX_VALUE;
+    /** A write of up to this many edges takes effect in one version. */
+    static final int MAX_ATOMIC_EDGE_COUNT = 16;
 
-    private final FinalGraph graph;
+    private record Addition(Edge edge, long version) {}
+
+    private final StoredHistory history;
     private final Findings findings;
-    private final Set<Edge> explainedEdges = new HashSet<>();
+    private final Set<Addition> explainedAdditions = new HashSet<>();
 
-    EdgeWriteChecker(FinalGraph graph, Findings findings) {
-        this.graph = graph;
+    EdgeWriteChecker(StoredHistory history, Findings findings) {
+        this.history = history;
         this.findings = findings;
     }
 
+    /** A removal can take an edge of a large write before the write has ended. A small one is whole at its version. */
     void checkWrite(List<Edge> edges, Outcome outcome, Object evidence) {
+        long presentVersion = edges.size() <= MAX_ATOMIC_EDGE_COUNT
+                ? outcome.version()
+                : Math.min(outcome.priorObservedVersion() + 1, outcome.version());
         for (Edge edge : edges) {
-            Long version = graph.edgeVersions.get(edge);
-            if (version != null && version > outcome.priorObservedVersion()) {
-                explainedEdges.add(edge);
+            List<Lifetime> lifetimes = history.getLifetimes(edge);
+            for (Lifetime lifetime : lifetimes) {
+                if (lifetime.firstVersion() > outcome.priorObservedVersion()
+                        && canReach(edge, outcome, lifetime.firstVersion())) {
+                    explainedAdditions.add(new Addition(edge, lifetime.firstVersion()));
+                }
             }
             if (outcome.isAcknowledged()) {
                 findings.addCount("acknowledged edges", 1);
-                if (version == null || version > outcome.version()) {
+                if (lifetimes.stream()
+                        .noneMatch(lifetime -> lifetime.firstVersion() <= outcome.version()
+                                && lifetime.endVersion() > presentVersion)) {
                     findings.addViolation(
                             Rule.DURABILITY,
-                            "lost write: " + edge + " has version=" + version + " in the final graph",
+                            "lost write: " + edge + " has " + lifetimes + " in the final graph",
                             evidence);
                 }
             }
         }
+    }
+
+    void checkSkippedEdges(List<Edge> edges, Outcome outcome, Object evidence) {
+        for (Edge edge : edges) {
+            findings.addCount("skipped edges", 1);
+            if (!history.isBlocked(
+                    edge, Math.min(outcome.priorAcknowledgedVersion() + 1, outcome.version()), outcome.version())) {
+                findings.addViolation(Rule.DURABILITY, edge + " is skipped, but names no blocked node", evidence);
+            }
+        }
+    }
+
+    /**
+     * Returns false if a removal of edge up to version began after the write had been acknowledged. Until then, a copy that
+     * the cluster has sent again may still store it.
+     */
+    boolean canReach(Edge edge, Outcome outcome, long version) {
+        return !outcome.isAcknowledged()
+                || history.getLifetimes(edge).stream()
+                        .filter(lifetime -> lifetime.endVersion() <= version)
+                        .flatMap(lifetime -> history.getRemovals(lifetime.endVersion()).stream()
+                                .filter(removal -> removal.selector().namesEdge(edge, lifetime.firstVersion())))
+                        .noneMatch(removal -> removal.outcome().startTime() > outcome.endTime());
     }
 
     /**
@@ -41,43 +78,47 @@ final class EdgeWriteChecker {
      */
     void checkLoad(BulkLoad load, Object evidence) {
         findings.addCount("bulk loads with state=" + load.state(), 1);
-        if (load.state() == BulkLoad.State.FAILED) {
-            return;
+        List<Long> versions = switch (load.state()) {
+            case FAILED -> List.of();
+            case DONE -> List.of(load.version());
+            case UNKNOWN ->
+                load.edges().stream()
+                        .flatMap(edge -> history.getLifetimes(edge).stream())
+                        .map(Lifetime::firstVersion)
+                        .distinct()
+                        .toList();
+        };
+        for (long version : versions) {
+            Optional<Edge> absentEdge = load.edges().stream()
+                    .filter(edge -> !history.getExport(version).containsEdge(edge, version)
+                            && !history.isBlocked(edge, version, version))
+                    .findFirst();
+            if (absentEdge.isPresent() && load.state() == BulkLoad.State.DONE) {
+                findings.addViolation(
+                        Rule.DURABILITY,
+                        "lost edge of the load with version=%d: %s has %s in the final graph"
+                                .formatted(version, absentEdge.get(), history.getLifetimes(absentEdge.get())),
+                        evidence);
+            } else if (absentEdge.isEmpty() && version > load.priorObservedVersion()) {
+                load.edges().forEach(edge -> explainedAdditions.add(new Addition(edge, version)));
+            }
         }
-        long completeVersion =
-                load.edges().stream().mapToLong(this::getVersion).max().orElse(0);
-        boolean isDone = load.state() == BulkLoad.State.DONE;
-        long loadVersion = isDone ? load.version() : completeVersion;
-        if (completeVersion > loadVersion) {
-            Edge lostEdge = load.edges().stream()
-                    .filter(edge -> getVersion(edge) == completeVersion)
-                    .findFirst()
-                    .orElseThrow();
-            findings.addViolation(
-                    Rule.DURABILITY,
-                    "lost edge of the load with version=%d: %s has version=%s in the final graph"
-                            .formatted(loadVersion, lostEdge, graph.edgeVersions.get(lostEdge)),
-                    evidence);
-        }
-        if (loadVersion != ABSENT && loadVersion > load.priorObservedVersion()) {
-            load.edges().stream()
-                    .filter(edge -> getVersion(edge) == loadVersion)
-                    .forEach(explainedEdges::add);
-        }
-    }
-
-    private long getVersion(Edge edge) {
-        return graph.edgeVersions.getOrDefault(edge, ABSENT);
     }
 
     void checkUnexplainedEdges() {
-        graph.edgeVersions.forEach((edge, version) -> {
-            if (!explainedEdges.contains(edge)) {
-                findings.addViolation(
-                        Rule.EXACTNESS,
-                        "this edge was not sent in a valid request before version=" + version
-                                + " was visible, nor by a complete load of that version",
-                        edge);
+        history.getLifetimes().forEach((edge, lifetimes) -> {
+            for (Lifetime lifetime : lifetimes) {
+                long version = lifetime.firstVersion();
+                if (history.isBlocked(edge, version, version)) {
+                    findings.addViolation(
+                            Rule.REMOVALS, "this edge names a node that is blocked at version=" + version, edge);
+                } else if (!explainedAdditions.contains(new Addition(edge, version))) {
+                    findings.addViolation(
+                            Rule.EXACTNESS,
+                            "this edge was not sent in a valid request before version=" + version
+                                    + " was visible and after its last removal began, nor by a complete load of that version",
+                            edge);
+                }
             }
         });
     }

@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The final export, which assigns a version to each edge and ban change. The write checkers validate it. */
+/** The export of the last version before a removal, or at the end, which assigns a version to each edge and ban change. */
 public final class FinalGraph {
     final Map<Edge, Long> edgeVersions = new HashMap<>();
     final Map<String, NavigableMap<Long, Boolean>> banChanges = new TreeMap<>();

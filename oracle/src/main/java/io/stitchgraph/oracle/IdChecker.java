@@ -1,13 +1,13 @@
 package io.stitchgraph.oracle;
 
 import io.stitchgraph.oracle.ReferenceGraph.IdPeriod;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
 
 /**
- * Checks that a component's id is the same in every answer, is inherited from a largest part, and is never used by
+ * Checks that a component's id is the same in every answer, is inherited from a largest part of a merge or by one part of a split, and is never used by
  * another component, not even after its own has been merged away.
  */
 final class IdChecker {
@@ -31,33 +31,38 @@ final class IdChecker {
 
     /** @param periods all periods, ordered by their first version */
     void checkPeriods(List<IdPeriod> periods) {
-        Set<String> earlierIds = new HashSet<>();
+        Map<String, IdPeriod> lastPeriodsById = new HashMap<>();
         for (IdPeriod period : periods) {
             String id = period.observedId;
             if (id == null) {
                 continue;
             }
             findings.addCount("components with an observed id", 1);
-            Set<String> inheritedIds = new TreeSet<>();
-            boolean mayBeNew = collectInheritedIds(period, inheritedIds);
-            if (earlierIds.add(id) ? !mayBeNew : !inheritedIds.contains(id)) {
+            List<IdPeriod> ancestors = new ArrayList<>();
+            boolean mayBeNew = collectObservedAncestors(period, ancestors);
+            IdPeriod lastPeriod = lastPeriodsById.put(id, period);
+            if (lastPeriod == null ? !mayBeNew : !ancestors.contains(lastPeriod)) {
+                List<String> inheritedIds = ancestors.stream()
+                        .map(ancestor -> String.valueOf(ancestor.observedId))
+                        .sorted()
+                        .toList();
                 findings.addViolation(
                         Rule.STABLE_IDS,
-                        "expected componentId in " + inheritedIds + (mayBeNew ? " or a new id" : "") + ", but found "
-                                + id,
+                        "expected componentId in %s%s, which no other component has taken, but found %s"
+                                .formatted(inheritedIds, mayBeNew ? " or a new id" : "", id),
                         "version=" + period.firstVersion);
             }
         }
     }
 
-    /** Adds the observed ids that period may inherit. Returns whether it may also have an id that no answer had before. */
-    private static boolean collectInheritedIds(IdPeriod period, Set<String> ids) {
-        boolean mayBeNew = period.tiedPredecessors.isEmpty();
-        for (IdPeriod predecessor : period.tiedPredecessors) {
+    /** Adds the periods whose observed id period may inherit. Returns whether it may also have an id that no answer had before. */
+    private static boolean collectObservedAncestors(IdPeriod period, List<IdPeriod> ancestors) {
+        boolean mayBeNew = period.predecessors.isEmpty() || period.isSplitPart;
+        for (IdPeriod predecessor : period.predecessors) {
             if (predecessor.observedId == null) {
-                mayBeNew |= collectInheritedIds(predecessor, ids);
+                mayBeNew |= collectObservedAncestors(predecessor, ancestors);
             } else {
-                ids.add(predecessor.observedId);
+                ancestors.add(predecessor);
             }
         }
         return mayBeNew;

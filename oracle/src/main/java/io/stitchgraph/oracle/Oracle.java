@@ -1,26 +1,44 @@
 package io.stitchgraph.oracle;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
- * The rules for a history. The final export says which version each write received. It is checked against what clients
- * sent and had acknowledged, and defines the graph that every answer must match. This module shares no code with the
+ * The rules for a history. The exports say which version each write received. They are checked against what clients
+ * sent and had acknowledged, and define the graph that every answer must match. This module shares no code with the
  * product.
  */
 public final class Oracle {
     private final ReferenceGraph referenceGraph;
     private final EdgeWriteChecker edgeWriteChecker;
     private final BanChecker banChecker;
+    private final RemovalChecker removalChecker;
     private final IdChecker idChecker;
     private final AnswerChecker answerChecker;
 
-    /** Takes the graph once the whole final export has been added to it. */
-    public Oracle(FinalGraph graph, Findings findings) {
-        referenceGraph = new ReferenceGraph(graph);
-        edgeWriteChecker = new EdgeWriteChecker(graph, findings);
-        banChecker = new BanChecker(graph, findings);
+    /** Takes the history once all exports and operations have been added to it. */
+    public Oracle(StoredHistory history, Findings findings) {
+        referenceGraph = ReferenceGraph.computeComponents(history);
+        edgeWriteChecker = new EdgeWriteChecker(history, findings);
+        banChecker = new BanChecker(history, findings);
+        removalChecker = new RemovalChecker(history, edgeWriteChecker, findings);
+        for (StoredHistory.Segment segment : history.getSegments()) {
+            for (Removal removal : segment.removals()) {
+                addImpliedUnbans(removal);
+            }
+        }
         idChecker = new IdChecker(findings);
-        answerChecker = new AnswerChecker(graph, referenceGraph, idChecker, findings);
+        answerChecker = new AnswerChecker(history, referenceGraph, idChecker, findings);
+    }
+
+    /** The removal of a node is a decision that it is not banned, so a ban that is based on an earlier version skips it. */
+    private void addImpliedUnbans(Removal removal) {
+        for (String key : removal.getListedKeys()) {
+            if (referenceGraph.findComponent(key, removal.getVersion() - 1) != null) {
+                banChecker.addWrite(
+                        new BanWrite(List.of(key), false, OptionalLong.empty(), List.of(), removal.outcome()), removal);
+            }
+        }
     }
 
     public ReferenceGraph getReferenceGraph() {
@@ -31,9 +49,15 @@ public final class Oracle {
         return answerChecker;
     }
 
-    /** Takes every valid edge write, whatever its outcome, in any order. */
+    /** Takes every valid edge write, whatever its outcome, in any order, without the edges that it has skipped. */
     public void checkEdgeWrite(List<Edge> edges, Outcome outcome, Object evidence) {
         edgeWriteChecker.checkWrite(edges, outcome, evidence);
+        removalChecker.addEdgeWrite(edges, outcome);
+    }
+
+    /** Takes the edges that an acknowledged write has skipped because they name a blocked node. */
+    public void checkSkippedEdges(List<Edge> edges, Outcome outcome, Object evidence) {
+        edgeWriteChecker.checkSkippedEdges(edges, outcome, evidence);
     }
 
     /**
@@ -42,15 +66,18 @@ public final class Oracle {
      */
     public void checkBulkLoad(BulkLoad load, Object evidence) {
         edgeWriteChecker.checkLoad(load, evidence);
+        removalChecker.addLoad(load);
     }
 
     /** Takes every valid ban write, whatever its outcome, in any order. */
     public void checkBanWrite(BanWrite write, Object evidence) {
         banChecker.addWrite(write, evidence);
+        removalChecker.checkBanWrite(write, evidence);
     }
 
     /** Applies the rules that need every write. */
     public void finishWriteChecks() {
+        removalChecker.checkRemovals();
         edgeWriteChecker.checkUnexplainedEdges();
         banChecker.checkNodes();
     }

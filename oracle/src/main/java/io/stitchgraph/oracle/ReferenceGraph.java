@@ -5,30 +5,37 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The components of every version, computed sequentially from the final graph. */
+/**
+ * The components of every version, computed sequentially from the exports. Each removal starts a new union-find from the
+ * surviving edges, so the model has no algorithm for splits.
+ */
 public final class ReferenceGraph {
     /**
      * A period in which a component's id must not change. It continues through a merge in which the component is the
-     * only largest part. After a tie a new period begins, whose id must be that of one of the tied parts.
+     * only largest part. After a tie a new period begins, whose id must be that of one of the tied parts. Each
+     * part of a split begins a period too, whose id is either new or that of the whole.
      */
     public static final class IdPeriod {
         final long firstVersion;
-        final List<IdPeriod> tiedPredecessors;
+        final List<IdPeriod> predecessors;
+        final boolean isSplitPart;
         long endVersion = Long.MAX_VALUE;
 
         @Nullable
         String observedId;
 
-        IdPeriod(long firstVersion, List<IdPeriod> tiedPredecessors) {
+        IdPeriod(long firstVersion, List<IdPeriod> predecessors, boolean isSplitPart) {
             this.firstVersion = firstVersion;
-            this.tiedPredecessors = tiedPredecessors;
+            this.predecessors = predecessors;
+            this.isSplitPart = isSplitPart;
         }
     }
 
@@ -42,6 +49,7 @@ public final class ReferenceGraph {
     /** A union-find element. A link is never changed, so the links up to a version give that version's components. */
     private static final class Node {
         final TreeMap<Long, Component> history = new TreeMap<>();
+        final String key;
         final long firstVersion;
         Node parent = this;
         long linkVersion = Long.MAX_VALUE;
@@ -50,7 +58,8 @@ public final class ReferenceGraph {
         int edgeCount;
         Set<Integer> shardIds = Set.of();
 
-        Node(long firstVersion) {
+        Node(String key, long firstVersion) {
+            this.key = key;
             this.firstVersion = firstVersion;
         }
 
@@ -59,35 +68,71 @@ public final class ReferenceGraph {
         }
     }
 
+    private interface Change {
+        void applyChange(long version, Set<Node> changedRoots);
+    }
+
     private final FinalGraph graph;
     private final Map<String, Node> nodes = new HashMap<>();
-    private final List<IdPeriod> periods = new ArrayList<>();
+    private final long startVersion;
+    /** The versions before startVersion. */
+    private final @Nullable ReferenceGraph previous;
+
+    private final List<IdPeriod> periods;
     private int largestSize;
 
-    ReferenceGraph(FinalGraph graph) {
-        this.graph = graph;
-        var changesByVersion = new TreeMap<Long, List<Consumer<Set<Node>>>>();
-        graph.edgeVersions.forEach((edge, version) -> changesByVersion
-                .computeIfAbsent(version, _ -> new ArrayList<>())
-                .add(changedRoots -> addEdge(edge, version, changedRoots)));
-        graph.banChanges.forEach((key, changes) -> changes.forEach((version, isBanned) -> {
-            if (isBanned != graph.isBanned(key, version - 1)) {
-                changesByVersion
-                        .computeIfAbsent(version, _ -> new ArrayList<>())
-                        .add(changedRoots -> touchRoot(key, version, changedRoots).bannedCount += isBanned ? 1 : -1);
+    private ReferenceGraph(StoredHistory.Segment segment, @Nullable ReferenceGraph previous) {
+        this.previous = previous;
+        graph = segment.export();
+        startVersion = segment.startVersion();
+        periods = previous == null ? new ArrayList<>() : previous.periods;
+        var changesByVersion = new TreeMap<Long, List<Change>>();
+        BiConsumer<Long, Change> addChange = (version, change) -> changesByVersion
+                .computeIfAbsent(Math.max(version, startVersion), _ -> new ArrayList<>())
+                .add(change);
+        if (previous != null) {
+            largestSize = previous.largestSize;
+            Set<String> survivors = new HashSet<>(previous.nodes.keySet());
+            survivors.removeAll(RemovalChecker.findRemovedKeys(previous.graph, segment));
+            survivors.forEach(key ->
+                    addChange.accept(startVersion, (version, changedRoots) -> touchRoot(key, version, changedRoots)));
+        }
+        graph.edgeVersions.forEach((edge, firstVersion) ->
+                addChange.accept(firstVersion, (version, changedRoots) -> addEdge(edge, version, changedRoots)));
+        graph.banChanges.forEach((key, changes) -> changes.forEach((changeVersion, isBanned) -> {
+            if (isBanned != graph.isBanned(key, changeVersion - 1)) {
+                addChange.accept(
+                        changeVersion,
+                        (version, changedRoots) ->
+                                touchRoot(key, version, changedRoots).bannedCount += isBanned ? 1 : -1);
             }
         }));
         changesByVersion.forEach((version, changes) -> {
             var changedRoots = new HashSet<Node>();
-            changes.forEach(change -> change.accept(changedRoots));
-            changedRoots.stream()
-                    .collect(Collectors.groupingBy(node -> node.findRoot(version)))
-                    .forEach((root, parts) -> recordComponent(root, parts, version));
+            changes.forEach(change -> change.applyChange(version, changedRoots));
+            Map<Node, List<Node>> partsByRoot =
+                    changedRoots.stream().collect(Collectors.groupingBy(node -> node.findRoot(version)));
+            if (previous != null && version == startVersion) {
+                recordSurvivors(partsByRoot.keySet(), previous);
+            } else {
+                partsByRoot.forEach((root, parts) -> recordMerge(root, parts, version));
+            }
         });
+    }
+
+    static ReferenceGraph computeComponents(StoredHistory history) {
+        ReferenceGraph newest = null;
+        for (StoredHistory.Segment segment : history.getSegments()) {
+            newest = new ReferenceGraph(segment, newest);
+        }
+        return Objects.requireNonNull(newest);
     }
 
     /** Returns null if the node does not exist at version. */
     public @Nullable Component findComponent(String key, long version) {
+        if (previous != null && version < startVersion) {
+            return previous.findComponent(key, version);
+        }
         Node node = nodes.get(key);
         return node == null || node.firstVersion > version
                 ? null
@@ -95,6 +140,9 @@ public final class ReferenceGraph {
     }
 
     GraphTotals computeTotals(long version) {
+        if (previous != null && version < startVersion) {
+            return previous.computeTotals(version);
+        }
         List<Component> components = nodes.values().stream()
                 .filter(node -> node.firstVersion <= version && node.linkVersion > version)
                 .map(root -> root.history.floorEntry(version).getValue())
@@ -140,7 +188,7 @@ public final class ReferenceGraph {
     /** Creates the node if it is new, and adds its root to changedRoots. */
     private Node touchRoot(String key, long version, Set<Node> changedRoots) {
         Node root = nodes.computeIfAbsent(key, _ -> {
-                    var node = new Node(version);
+                    var node = new Node(key, version);
                     Integer shardId = graph.shardIds.get(key);
                     node.shardIds = shardId == null ? Set.of() : Set.of(shardId);
                     return node;
@@ -150,7 +198,24 @@ public final class ReferenceGraph {
         return root;
     }
 
-    private void recordComponent(Node root, List<Node> parts, long version) {
+    /** A component that a removal does not split keeps its period, even if it loses nodes. */
+    private void recordSurvivors(Set<Node> roots, ReferenceGraph before) {
+        Map<List<IdPeriod>, List<Node>> rootsByOrigin = roots.stream()
+                .collect(Collectors.groupingBy(
+                        root -> Stream.ofNullable(before.findComponent(root.key, startVersion - 1))
+                                .map(Component::period)
+                                .toList()));
+        rootsByOrigin.forEach((origin, parts) -> {
+            origin.forEach(period -> period.endVersion = startVersion);
+            for (Node root : parts) {
+                boolean isWhole = parts.size() == 1 && !origin.isEmpty();
+                recordComponent(
+                        root, isWhole ? origin.getFirst() : new IdPeriod(startVersion, origin, true), startVersion);
+            }
+        });
+    }
+
+    private void recordMerge(Node root, List<Node> parts, long version) {
         List<Component> previousParts = parts.stream()
                 .filter(part -> part.firstVersion < version)
                 .map(part -> part.history.lastEntry().getValue())
@@ -162,7 +227,13 @@ public final class ReferenceGraph {
                 .map(Component::period)
                 .toList();
         previousParts.forEach(part -> part.period().endVersion = version);
-        IdPeriod period = candidates.size() == 1 ? candidates.getFirst() : new IdPeriod(version, candidates);
+        recordComponent(
+                root,
+                candidates.size() == 1 ? candidates.getFirst() : new IdPeriod(version, candidates, false),
+                version);
+    }
+
+    private void recordComponent(Node root, IdPeriod period, long version) {
         period.endVersion = Long.MAX_VALUE;
         if (period.firstVersion == version) {
             periods.add(period);

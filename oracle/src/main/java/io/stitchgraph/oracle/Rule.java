@@ -8,6 +8,7 @@ public enum Rule {
     REFUSAL("promise 4, refusal without a majority"),
     STABLE_IDS("promise 5, stable ids"),
     BANS("bans take effect at most once"),
+    REMOVALS("a removal takes exactly what matches"),
     ERRORS("error table"),
     PROGRESS("progress"),
     COVERAGE("coverage of the run");

@@ -8,6 +8,7 @@ import io.stitchgraph.oracle.FinalGraph;
 import io.stitchgraph.oracle.Findings;
 import io.stitchgraph.oracle.ItemChecker;
 import io.stitchgraph.oracle.Oracle;
+import io.stitchgraph.oracle.StoredHistory;
 import io.stitchgraph.simulation.History.Answer;
 import io.stitchgraph.simulation.History.AuditAnswer;
 import io.stitchgraph.simulation.History.ConnectedAnswer;
@@ -68,7 +69,7 @@ final class HistoryChecker {
                 .bans()
                 .forEach(ban ->
                         graph.addBanChange(getShardId.applyAsInt(ban.key()), ban.key(), ban.banned(), ban.version()));
-        return new Oracle(graph, FINDINGS);
+        return new Oracle(new StoredHistory(graph), FINDINGS);
     }
 
     private static void checkAnswer(AnswerChecker checker, Answer answer) {
