@@ -27,6 +27,11 @@ class CatchUpTest {
     @Test
     void emptyServerCatchesUpWhileNewNodesOutpaceSmallFetches() {
         cluster.waitUntilReady();
+        cluster.waitUntil(
+                "both groups have a leader",
+                Duration.ofSeconds(1),
+                () -> cluster.findLeaderId(0).isPresent()
+                        && cluster.findLeaderId(ScriptedCluster.ROOT).isPresent());
         List<Integer> leaderIds = List.of(
                 cluster.findLeaderId(0).orElseThrow(),
                 cluster.findLeaderId(ScriptedCluster.ROOT).orElseThrow());
