@@ -31,6 +31,21 @@ final class Call<T> {
         }
     }
 
+    /** Its own stack trace would be that of an I/O thread, or of its cause. */
+    private static final class FailureWrapper extends CompletionException {
+        FailureWrapper(StitchgraphException cause) {
+            super(cause);
+        }
+
+        @Override
+        public Throwable fillInStackTrace() {
+            return this;
+        }
+    }
+
+    /** The wait after a refusal for overload that has no Retry-After header. */
+    static final long OVERLOAD_RETRY_MILLIS = 100;
+
     private static final long FIRST_BACKOFF_MILLIS = 10;
     private static final long MAX_BACKOFF_MILLIS = 250;
     private static final long MAX_SERVER_TIMEOUT_MILLIS = 60_000;
@@ -62,6 +77,10 @@ final class Call<T> {
     private int sentCount;
 
     private boolean isFinished;
+    private boolean isSubmitted;
+
+    /** The window in which the first attempt has a slot. The retry budget limits the others. */
+    private @Nullable CallWindow heldWindow;
 
     /** Encodes on the caller's thread, which keeps that work off the I/O threads. */
     Call(Transport transport, Operation<T> operation, Route route, CallSettings settings, long startNanos) {
@@ -72,16 +91,35 @@ final class Call<T> {
         this.startNanos = startNanos;
         deadlineNanos = startNanos + settings.timeoutNanos();
         firstEndpoint = transport.router.selectEndpoint(route);
-        if (route.isStreamable() && firstEndpoint.stream != null) {
-            encodeMessage();
-            home = firstEndpoint.loop;
-        } else {
-            getRequest();
-            home = transport.selectHttpLoop(route.isStreamable());
+        boolean isStreamed = route.isStreamable() && firstEndpoint.stream != null;
+        home = isStreamed ? firstEndpoint.loop : transport.selectHttpLoop(route.isStreamable());
+        CallWindow window = route.findWindow(firstEndpoint);
+        lastError = window == null ? null : window.tryAcquire(startNanos);
+        if (lastError != null) {
+            return;
+        }
+        heldWindow = window;
+        try {
+            if (isStreamed) {
+                encodeMessage();
+            } else {
+                getRequest();
+            }
+        } catch (RuntimeException e) {
+            releaseWindow();
+            throw e;
         }
     }
 
+    /** A call that the window refuses, and that cannot be retried in time, fails without any work on an I/O thread. */
     void submit() {
+        if (lastError != null
+                && (settings.maxAttempts() == 1
+                        || settings.timeoutNanos() <= TimeUnit.MILLISECONDS.toNanos(OVERLOAD_RETRY_MILLIS))) {
+            fail(lastError);
+            return;
+        }
+        isSubmitted = true;
         result.whenComplete((value, error) -> handleCompletion());
         if (!home.submit(this::start)) {
             fail(Transport.createClosedError());
@@ -165,7 +203,7 @@ final class Call<T> {
             StitchgraphException error = describeOutcome(cause);
             release(error);
             // Dependent actions see a CompletionException, as they do for any derived future.
-            result.completeExceptionally(new CompletionException(error));
+            result.completeExceptionally(new FailureWrapper(error));
         }
     }
 
@@ -174,7 +212,11 @@ final class Call<T> {
             fail(Transport.createClosedError());
         } else if (!result.isDone()) {
             home.calls.add(this);
-            startAttempt(firstEndpoint, false);
+            if (lastError == null) {
+                startAttempt(firstEndpoint, false);
+            } else {
+                scheduleRetry(lastError, OVERLOAD_RETRY_MILLIS);
+            }
         }
     }
 
@@ -253,13 +295,18 @@ final class Call<T> {
         boolean isDue = areAllUnhealthy || (route.hedgeDelay() != null && attemptCount == 1);
         if (isDue && activeAttempts.size() < MAX_ACTIVE_ATTEMPTS && canStartAttempt()) {
             Endpoint alternative = transport.router.selectHedgeEndpoint(route, this::isActiveOn);
-            if (alternative != null && transport.retryBudget.tryTakeToken()) {
+            if (alternative != null && !isOverloaded(alternative, nowNanos) && transport.retryBudget.tryTakeToken()) {
                 startAttempt(alternative, false);
                 return;
             }
         }
         hedgeDelayNanos = Math.min(transport.failoverDelayNanos, 2 * hedgeDelayNanos);
         setTimer(hedgeDelayNanos, nowNanos);
+    }
+
+    private boolean isOverloaded(Endpoint endpoint, long nowNanos) {
+        CallWindow window = route.findWindow(endpoint);
+        return window != null && window.isLimited(nowNanos);
     }
 
     /** A record's equals is generated at its first use, which would stall this thread in the first fault. */
@@ -278,7 +325,7 @@ final class Call<T> {
         if (needsToken && !transport.retryBudget.tryTakeToken()) {
             setTimer(getNextBackoffNanos(0), nowNanos);
         } else {
-            Endpoint failedEndpoint = Objects.requireNonNull(lastAttempt).endpoint();
+            Endpoint failedEndpoint = lastAttempt == null ? firstEndpoint : lastAttempt.endpoint();
             startAttempt(transport.router.selectRetryEndpoint(route, failedEndpoint), needsToken);
         }
     }
@@ -292,6 +339,11 @@ final class Call<T> {
 
     private void retryOrFail(Attempt attempt, StitchgraphException error, long retryAfterMillis) {
         removeAttempt(attempt);
+        CallWindow window = route.findWindow(attempt.endpoint());
+        if (window != null && error.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
+            window.recordRefusal(error.getDetail(), System.nanoTime());
+        }
+        releaseWindow();
         if (result.isDone()) {
             return;
         }
@@ -309,13 +361,18 @@ final class Call<T> {
         } else if (!error.getCode().isTransient()) {
             fail(error);
         } else if (activeAttempts.isEmpty()) {
-            long nowNanos = System.nanoTime();
-            long delayNanos = getNextBackoffNanos(retryAfterMillis);
-            if (canStartAttempt() && delayNanos < deadlineNanos - nowNanos) {
-                setTimer(delayNanos, nowNanos);
-            } else {
-                fail(error);
-            }
+            scheduleRetry(error, retryAfterMillis);
+        }
+    }
+
+    /** Fails with error if there is no time or attempt left. */
+    private void scheduleRetry(StitchgraphException error, long retryAfterMillis) {
+        long nowNanos = System.nanoTime();
+        long delayNanos = getNextBackoffNanos(retryAfterMillis);
+        if (canStartAttempt() && delayNanos < deadlineNanos - nowNanos) {
+            setTimer(delayNanos, nowNanos);
+        } else {
+            fail(error);
         }
     }
 
@@ -325,7 +382,8 @@ final class Call<T> {
                 ? 0
                 : Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(backoffCount - 1, 10));
         backoffCount++;
-        long delayNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(retryAfterMillis, backoffMillis));
+        long delayNanos = Math.min(
+                settings.timeoutNanos(), TimeUnit.MILLISECONDS.toNanos(Math.max(retryAfterMillis, backoffMillis)));
         return delayNanos + ThreadLocalRandom.current().nextLong(delayNanos / 4 + 1);
     }
 
@@ -337,6 +395,10 @@ final class Call<T> {
         HedgeDelay hedgeDelay = route.hedgeDelay();
         if (hedgeDelay != null) {
             hedgeDelay.recordLatency(System.nanoTime() - startNanos);
+        }
+        CallWindow window = route.findWindow(attempt.endpoint());
+        if (window != null) {
+            window.recordSuccess();
         }
         if (attempt.isBudgeted()) {
             // A retry that succeeds was no waste, so the calls that an outage has delayed can all follow it.
@@ -410,14 +472,24 @@ final class Call<T> {
         return !wasFinished;
     }
 
+    private synchronized void releaseWindow() {
+        if (heldWindow != null) {
+            heldWindow.release();
+            heldWindow = null;
+        }
+    }
+
     private void release(@Nullable StitchgraphException error) {
         transport.releaseCall();
-        home.run(() -> {
-            home.calls.remove(this);
-            if (timer != null) {
-                timer.cancel(false);
-            }
-        });
+        releaseWindow();
+        if (isSubmitted) {
+            home.run(() -> {
+                home.calls.remove(this);
+                if (timer != null) {
+                    timer.cancel(false);
+                }
+            });
+        }
         CallListener listener = settings.listener();
         if (listener != null) {
             Attempt attempt = lastAttempt;

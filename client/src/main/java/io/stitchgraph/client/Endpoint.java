@@ -24,6 +24,10 @@ final class Endpoint {
     /** The thread of the stream. */
     final IoLoop loop;
 
+    // A server that lacks disk space refuses only writes.
+    final CallWindow readWindow = new CallWindow();
+    final CallWindow writeWindow = new CallWindow();
+
     private final long promptNanos;
     private volatile Health health = Health.HEALTHY;
     private volatile long lastAnswerNanos = System.nanoTime();

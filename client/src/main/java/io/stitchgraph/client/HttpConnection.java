@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -12,6 +13,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
@@ -23,6 +25,9 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -237,7 +242,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             endedAttempt.call().handleBody(endedAttempt, new Call.Body(body));
         } else {
             // With another status, it is a proxy's estimate for one URL, and the retry goes to another.
-            long retryAfterMillis = status != 429 ? 0 : 1000L * head.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0);
+            long retryAfterMillis = status != 429 ? 0 : parseRetryAfterMillis(head.headers());
             StitchgraphException error = ResponseDecoder.decodeError(pool.endpoint.url, status, body);
             if (error.getCode().isRejection()) {
                 endedAttempt.call().handleRejection(endedAttempt, error);
@@ -245,6 +250,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 endedAttempt.call().handleFailure(endedAttempt, error, retryAfterMillis);
             }
         }
+    }
+
+    /** The header has seconds or a date, which is relative to the sender's clock. */
+    private static long parseRetryAfterMillis(HttpHeaders headers) {
+        Date retryDate = DateFormatter.parseHttpDate(headers.get(HttpHeaderNames.RETRY_AFTER, ""));
+        if (retryDate == null) {
+            return 1000L * headers.getInt(HttpHeaderNames.RETRY_AFTER, 0);
+        }
+        Date sendDate = DateFormatter.parseHttpDate(headers.get(HttpHeaderNames.DATE, ""));
+        return Duration.between(sendDate == null ? Instant.now() : sendDate.toInstant(), retryDate.toInstant())
+                .toMillis();
     }
 
     /** Lets the next attempts reach another server through the same URL. */

@@ -16,6 +16,12 @@ record Route(
         @Nullable Endpoint server,
         @Nullable ServerAffinity affinity,
         @Nullable HedgeDelay hedgeDelay) {
+    /** Returns null unless the call is a check. */
+    @Nullable
+    CallWindow findWindow(Endpoint endpoint) {
+        return hedgeDelay == null ? null : isWrite ? endpoint.writeWindow : endpoint.readWindow;
+    }
+
     void recordEndpoint(Endpoint endpoint) {
         if (affinity != null) {
             affinity.endpoint = endpoint;

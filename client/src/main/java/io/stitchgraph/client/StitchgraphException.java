@@ -16,6 +16,17 @@ public sealed class StitchgraphException extends RuntimeException
         this.code = code;
     }
 
+    /** Has no stack trace, which would cost more than all else that a call does when it is refused unsent. */
+    private StitchgraphException(String message) {
+        super(message, null, false, false);
+        code = ErrorCode.RESOURCE_EXHAUSTED;
+    }
+
+    /** The result is immutable, so calls can share it. */
+    static StitchgraphException createSharedRefusal(String message) {
+        return new StitchgraphException(message);
+    }
+
     public ErrorCode getCode() {
         return code;
     }

@@ -3,12 +3,13 @@ package io.stitchgraph.client;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.util.collection.LongObjectHashMap;
 import io.stitchgraph.schema.Response;
 import io.stitchgraph.schema.Routing;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamConnection implements GrpcStream.Listener {
     private static final int MAX_BATCH_BYTES = 64 << 10;
-    /** Replaces the Retry-After header of HTTP. */
-    private static final long OVERLOAD_RETRY_MILLIS = 100;
 
     private static final long WATCHDOG_INTERVAL_SECONDS = 1;
     /** A peer that lost power closes nothing, and TCP's backoff would outlast a healed partition. */
@@ -34,7 +33,9 @@ final class StreamConnection implements GrpcStream.Listener {
     private final Endpoint endpoint;
     private final CompletableFuture<Routing> firstRouting = new CompletableFuture<>();
     private final ArrayDeque<Attempt> unsentAttempts = new ArrayDeque<>();
-    private final LongObjectHashMap<Attempt> sentAttempts = new LongObjectHashMap<>();
+    /** In a map with linear probing, consecutive ids form one run, which each removal would scan. */
+    private final Map<Long, Attempt> sentAttempts = new HashMap<>();
+
     private final Runnable writeTask = this::writeBatch;
     private @Nullable GrpcStream stream;
     private volatile @Nullable String clusterHeader;
@@ -121,7 +122,7 @@ final class StreamConnection implements GrpcStream.Listener {
             } else {
                 attempt.call()
                         .handleFailure(
-                                attempt, error, code == ErrorCode.RESOURCE_EXHAUSTED ? OVERLOAD_RETRY_MILLIS : 0);
+                                attempt, error, code == ErrorCode.RESOURCE_EXHAUSTED ? Call.OVERLOAD_RETRY_MILLIS : 0);
             }
         } else {
             endpoint.recordResponse(attempt.startNanos(), false);

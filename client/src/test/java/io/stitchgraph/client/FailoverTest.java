@@ -12,8 +12,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.netty.handler.codec.DateFormatter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -167,11 +170,18 @@ class FailoverTest extends ClientFixture {
         assertThat(createClient(proxy).writeEdges(EDGES)).isEqualTo(7);
     }
 
-    @Test
-    void waitsForRetryAfter() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForRetryAfter(boolean isDate) throws Exception {
         StubServer server = startServer(respondInOrder(
                 exchange -> {
-                    exchange.getResponseHeaders().add("Retry-After", "1");
+                    exchange.getResponseHeaders()
+                            .add(
+                                    "Retry-After",
+                                    isDate
+                                            ? DateFormatter.format(
+                                                    Date.from(Instant.now().plusSeconds(2)))
+                                            : "1");
                     respondWithError(429, "overload").handle(exchange);
                 },
                 respondWith(200, VERSION)));

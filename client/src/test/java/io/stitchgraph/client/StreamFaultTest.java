@@ -2,6 +2,7 @@ package io.stitchgraph.client;
 
 import static io.stitchgraph.client.StubServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.Collections;
@@ -106,6 +107,51 @@ class StreamFaultTest extends StreamFixture {
                         write -> write.handle((version, error) -> error != null).join());
         assertThat(servers.stream().mapToInt(server -> server.requests.size()).sum())
                 .isLessThan(6000);
+    }
+
+    @Test
+    void keepsRetriesOfCallersFromOverloadedServerAndResumes() throws Exception {
+        StubStreamServer server = startCluster(1).get(0);
+        StitchgraphClient client =
+                createRoutedClient(createStreamOptions(server).setMaxAttempts(1));
+        server.handler = request -> request.hasWriteEdges()
+                ? StubStreamServer.createError("RESOURCE_EXHAUSTED")
+                : server.createAnswer(request);
+        for (int index = 0; index < 50; index++) {
+            assertThatThrownBy(() -> client.writeEdges(EDGES)).hasMessageContaining("scripted");
+        }
+
+        server.requests.clear();
+        server.handler = request -> request.hasWriteEdges() ? null : server.createAnswer(request);
+        List<CompletableFuture<Long>> writes = startWrites(client, 100);
+
+        assertThat(writes).filteredOn(write -> !write.isDone()).hasSize(2);
+        assertThatThrownBy(() -> writes.get(99).join())
+                .cause()
+                .isExactlyInstanceOf(StitchgraphException.class)
+                .hasMessageContainingAll("RESOURCE_EXHAUSTED", "not sent", "scripted");
+        assertThat(client.readVersion()).isEqualTo(1);
+
+        server.handler = server::createAnswer;
+        writes.forEach(write -> write.cancel(false));
+        waitUntil(() -> startWrites(client, 100).stream()
+                .allMatch(
+                        write -> write.handle((version, error) -> error == null).join()));
+    }
+
+    @Test
+    void finishesCallsThatWindowDelaysIfTimeoutAllowsRetry() throws Exception {
+        StubStreamServer server = startCluster(1).get(0);
+        StitchgraphClient client = createRoutedClient(createStreamOptions(server));
+        server.handler = request -> StubStreamServer.createError("RESOURCE_EXHAUSTED");
+        List<CompletableFuture<Long>> refusedWrites = startWrites(client, 200);
+        waitUntil(() -> server.requests.size() >= 300);
+        List<CompletableFuture<Long>> delayedWrites = startWrites(client, 1000);
+
+        server.handler = server::createAnswer;
+
+        assertThat(refusedWrites).allMatch(write -> write.join() == 1);
+        assertThat(delayedWrites).allMatch(write -> write.join() == 1);
     }
 
     @Test

@@ -28,6 +28,7 @@ import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.admission.AccessSettings;
 import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.admission.Admission;
+import io.stitchgraph.http.admission.CheckQueue;
 import io.stitchgraph.http.admission.ClientBuffers;
 import io.stitchgraph.http.admission.ConnectionLimiter;
 import io.stitchgraph.http.admission.RefusalPacer;
@@ -142,6 +143,7 @@ public final class HttpServer implements AutoCloseable {
                 new StaticEndpoints());
         Map<EventExecutor, ThreadContext> contexts = new HashMap<>();
         for (EventExecutor httpLoop : options.eventLoopGroup()) {
+            CheckQueue writeChecks = createCheckQueue(httpLoop, null);
             contexts.put(
                     httpLoop,
                     new ThreadContext(
@@ -153,6 +155,8 @@ public final class HttpServer implements AutoCloseable {
                             workers,
                             httpLoop,
                             new RefusalPacer(System.nanoTime()),
+                            writeChecks,
+                            createCheckQueue(httpLoop, writeChecks),
                             new TaskBatcher(
                                     httpLoop,
                                     MAX_CALL_BATCH_SIZE,
@@ -287,6 +291,13 @@ public final class HttpServer implements AutoCloseable {
             meter.setOwner(requireNonNull(streamHubs.get(channel.eventLoop()))
                     .acceptConnection(channel, !http2Limiter.admitConnection(channel) || isOverLimit));
         }));
+    }
+
+    private static CheckQueue createCheckQueue(EventExecutor httpLoop, @Nullable CheckQueue slowerQueue) {
+        return new CheckQueue(
+                System::nanoTime,
+                (task, delayNanos) -> httpLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS),
+                slowerQueue);
     }
 
     /** The queue needs no bound of its own: each task belongs to an admitted request. Idle threads exit. */

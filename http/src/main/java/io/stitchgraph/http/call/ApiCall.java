@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.stitchgraph.http.admission.Admission;
+import io.stitchgraph.http.admission.CheckQueue;
 import io.stitchgraph.http.metrics.RequestTrace;
 import io.stitchgraph.http.metrics.SlowRequestLog;
 import io.stitchgraph.http.request.ApiError;
@@ -33,6 +34,9 @@ public abstract class ApiCall {
     public static final int MAX_INLINE_BODY_BYTES = 32 << 10;
     public static final int MAX_INLINE_ITEM_COUNT = 500;
 
+    /** A larger body is a batch, whose latency depends on its size. */
+    private static final int MAX_CHECK_BODY_BYTES = 8 << 10;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ApiCall.class);
 
     protected final ThreadContext context;
@@ -43,6 +47,7 @@ public abstract class ApiCall {
     protected long timeoutMillis = Query.DEFAULT_TIMEOUT_MILLIS;
 
     private @Nullable ApiError error;
+    private @Nullable Check check;
 
     public ApiCall(ThreadContext context) {
         this.context = context;
@@ -85,7 +90,7 @@ public abstract class ApiCall {
 
     /** Returns the timeout for the next service call, which is at least 1. Receiving the request takes none of it. */
     final long getRemainingMillis() {
-        return Math.max(1, timeoutMillis - trace.getNanosSinceFirstServiceCall() / 1_000_000);
+        return Math.max(1, timeoutMillis - trace.getUsedTimeoutNanos() / 1_000_000);
     }
 
     public final void reserveEdgeWrite() {
@@ -99,6 +104,37 @@ public abstract class ApiCall {
         } catch (ApiException refusal) {
             content.release();
             throw refusal;
+        }
+    }
+
+    /** Runs step, which parses and starts the received call. A check may wait or be refused first. */
+    protected final void admitCall(Runnable step) {
+        CheckQueue queue = getBodyBytes() > MAX_CHECK_BODY_BYTES
+                ? null
+                : switch (requireNonNull(route)) {
+                    case EDGES -> context.writeChecks();
+                    case CONNECTED, COMPONENT, COMPONENTS -> context.readChecks();
+                    default -> null;
+                };
+        if (queue == null) {
+            step.run();
+        } else {
+            trace.startStep(RequestTrace.Step.QUEUE);
+            check = new Check(queue, step);
+            queue.submit(check);
+        }
+    }
+
+    /** Fails with refusal, a 429 for a small request, and possibly later. */
+    protected void sendPacedRefusal(ApiException refusal) {
+        long delayMillis = Math.min(
+                context.refusalPacer().computeDelayMillis(System.nanoTime()), timeoutMillis / 2 - getElapsedMillis());
+        if (delayMillis <= 0) {
+            fail(refusal);
+        } else {
+            discardBody();
+            reservation.release();
+            context.httpThread().schedule(() -> fail(refusal), delayMillis, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -135,6 +171,9 @@ public abstract class ApiCall {
 
     protected final void setError(ApiError error) {
         this.error = error;
+        if (check != null) {
+            check.queue.release(check);
+        }
     }
 
     public final void finish() {
@@ -164,18 +203,45 @@ public abstract class ApiCall {
 
     private void handleServiceFailure(ErrorCode code, String message) {
         var refusal = new ApiException(ApiError.fromErrorCode(code), message);
-        long delayMillis = 0;
+        if (check != null && code == ErrorCode.DEADLINE_EXCEEDED) {
+            check.queue.recordTimeout(check);
+        } else if (check != null) {
+            check.queue.release(check);
+        }
         if (code == ErrorCode.RESOURCE_EXHAUSTED) {
             reservation.handleServiceRefusal();
-            delayMillis = Math.min(
-                    context.refusalPacer().computeDelayMillis(System.nanoTime()), timeoutMillis - getElapsedMillis());
-        }
-        if (delayMillis <= 0) {
-            fail(refusal);
+            sendPacedRefusal(refusal);
         } else {
-            discardBody();
-            reservation.release();
-            context.httpThread().schedule(() -> fail(refusal), delayMillis, TimeUnit.MILLISECONDS);
+            fail(refusal);
+        }
+    }
+
+    /** This call in its {@link CheckQueue}, until the service's first outcome. */
+    private final class Check extends CheckQueue.Ticket {
+        private final CheckQueue queue;
+        private final Runnable step;
+
+        Check(CheckQueue queue, Runnable step) {
+            super(TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+            this.queue = queue;
+            this.step = step;
+        }
+
+        @Override
+        protected void start() {
+            trace.startStep(RequestTrace.Step.PARSE);
+            runGuarded(step);
+        }
+
+        @Override
+        protected void refuse() {
+            sendPacedRefusal(new ApiException(
+                    ApiError.RESOURCE_EXHAUSTED, "the cluster is too busy to answer within timeoutMillis"));
+        }
+
+        @Override
+        protected void expire() {
+            fail(new ApiException(ApiError.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutMillis + " passed"));
         }
     }
 
@@ -201,6 +267,9 @@ public abstract class ApiCall {
             T value = result;
             if (value != null) {
                 trace.startStep(RequestTrace.Step.SERIALIZE);
+                if (check != null) {
+                    check.queue.recordSuccess(check);
+                }
                 runGuarded(() -> handler.accept(value));
             } else if (failureCode != null) {
                 handleServiceFailure(failureCode, failureMessage);

@@ -3,6 +3,7 @@ package io.stitchgraph.http.call;
 import io.netty.util.concurrent.EventExecutor;
 import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.admission.Admission;
+import io.stitchgraph.http.admission.CheckQueue;
 import io.stitchgraph.http.admission.RefusalPacer;
 import io.stitchgraph.http.metrics.RequestStatistics;
 import io.stitchgraph.http.request.Limits;
@@ -23,6 +24,8 @@ public record ThreadContext(
         Executor workers,
         EventExecutor httpThread,
         RefusalPacer refusalPacer,
+        CheckQueue writeChecks,
+        CheckQueue readChecks,
         Executor toProtocolLoop,
         Executor toHttpThread) {
     public ThreadContext withToHttpThread(Executor executor) {
@@ -35,6 +38,8 @@ public record ThreadContext(
                 workers,
                 httpThread,
                 refusalPacer,
+                writeChecks,
+                readChecks,
                 toProtocolLoop,
                 executor);
     }

@@ -94,19 +94,26 @@ final class StreamCall extends ApiCall {
         }
         requestId = request.getRequestId();
         timeoutMillis = request.getTimeoutMillis();
+        route = switch (request.getCallNumber()) {
+            case Request.WRITE_EDGES_FIELD_NUMBER -> Route.EDGES;
+            case Request.WRITE_BANS_FIELD_NUMBER -> Route.BANS;
+            case Request.READ_CONNECTED_FIELD_NUMBER -> Route.CONNECTED;
+            case Request.READ_COMPONENTS_FIELD_NUMBER -> Route.COMPONENTS;
+            default -> throw ApiException.createInvalidArgument("call is required");
+        };
+        stream.checkAccess(requireNonNull(route.role));
+        admitCall(() -> startCall(request));
+    }
+
+    private void startCall(ProtobufRequest request) {
         boolean isLarge = messageBytes > MAX_INLINE_BODY_BYTES;
-        switch (request.getCallNumber()) {
-            case Request.WRITE_EDGES_FIELD_NUMBER -> {
-                admitCall(Route.EDGES);
+        switch (requireNonNull(route)) {
+            case EDGES -> {
                 reserveEdgeWrite();
                 compute(isLarge, () -> request.readEdgeWrite(calls.requests), this::writeEdges);
             }
-            case Request.WRITE_BANS_FIELD_NUMBER -> {
-                admitCall(Route.BANS);
-                compute(isLarge, request::readBanWrite, this::writeBans);
-            }
-            case Request.READ_CONNECTED_FIELD_NUMBER -> {
-                admitCall(Route.CONNECTED);
+            case BANS -> compute(isLarge, request::readBanWrite, this::writeBans);
+            case CONNECTED -> {
                 ProtobufRequest.KeyRead read = request.readConnectedRead();
                 calls.readConnected(
                         this,
@@ -115,21 +122,20 @@ final class StreamCall extends ApiCall {
                         read.mode(),
                         ProtobufResponses.createConnectedFormat(id));
             }
-            case Request.READ_COMPONENTS_FIELD_NUMBER -> {
-                admitCall(Route.COMPONENTS);
+            case COMPONENTS ->
                 compute(
                         isLarge,
                         request::readComponentsRead,
                         read -> calls.readComponents(
                                 this, read.keys(), read.mode(), ProtobufResponses.createComponentsFormat(id)));
-            }
-            default -> throw ApiException.createInvalidArgument("call is required");
+            default -> throw new IllegalStateException("route=" + route + " is not a call of the stream");
         }
     }
 
-    private void admitCall(Route calledRoute) {
-        route = calledRoute;
-        stream.checkAccess(requireNonNull(calledRoute.role));
+    /** A stream does not wait for a response before its next call, so a delay would slow no client down. */
+    @Override
+    protected void sendPacedRefusal(ApiException refusal) {
+        fail(refusal);
     }
 
     private void writeEdges(GraphRequests.EdgeWrite write) {

@@ -10,6 +10,8 @@ public final class RequestTrace {
     /** A step can repeat, as when a stale read starts again, and its times then add up. */
     public enum Step {
         RECEIVE,
+        /** The wait of a check for its admission. */
+        QUEUE,
         PARSE,
         /** From the handoff to the protocol loop until the result is back. */
         SERVICE,
@@ -41,9 +43,11 @@ public final class RequestTrace {
         return nowNanos - startNanos;
     }
 
-    /** Returns the time from the start of the first service call to the start of the current one. It reads no clock. */
-    public long getNanosSinceFirstServiceCall() {
-        return stepNanos[Step.SERVICE.ordinal()] + stepNanos[Step.SERIALIZE.ordinal()];
+    /** Returns the part of the timeout that has passed at the start of the current service call. It reads no clock. */
+    public long getUsedTimeoutNanos() {
+        return stepNanos[Step.QUEUE.ordinal()]
+                + stepNanos[Step.SERVICE.ordinal()]
+                + stepNanos[Step.SERIALIZE.ordinal()];
     }
 
     public long getElapsedNanos() {

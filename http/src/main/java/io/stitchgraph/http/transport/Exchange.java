@@ -150,7 +150,7 @@ public final class Exchange extends ApiCall {
 
     private void routeRequest() {
         recheckAccess();
-        dispatcher.dispatchRequest(requireNonNull(route), requireNonNull(query), this);
+        admitCall(() -> dispatcher.dispatchRequest(requireNonNull(route), requireNonNull(query), this));
     }
 
     @Override

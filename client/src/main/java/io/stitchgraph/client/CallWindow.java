@@ -1,0 +1,56 @@
+package io.stitchgraph.client;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the checks in flight to a server that refuses some with a 429. Even a refusal costs that server some work, so
+ * a large excess, such as that of callers who retry at once, must fail here. Each refusal shrinks the window by 1, and
+ * each success grows it by a fraction of that. So the refusals settle at that fraction of the successes, and the server
+ * stays busy. Timeouts change nothing, so a stall is never throttled. Thread-safe.
+ */
+final class CallWindow {
+    private static final double GROWTH_PER_SUCCESS = 0.5;
+
+    /** This many refusals in a row hold back no call. */
+    private static final int TOLERATED_REFUSAL_COUNT = 32;
+
+    private static final int MIN_SIZE = 2;
+
+    /** The limit ends this long after the last refusal. Successes usually make it irrelevant much sooner. */
+    private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private int inFlightCount;
+    private double size;
+    private long refusalNanos;
+    private @Nullable StitchgraphException refusal;
+
+    /** Returns null if the call has a slot, which it must release, and else the error to report. */
+    synchronized @Nullable StitchgraphException tryAcquire(long nowNanos) {
+        if (isLimited(nowNanos) && inFlightCount >= size) {
+            return refusal;
+        }
+        inFlightCount++;
+        return null;
+    }
+
+    synchronized void release() {
+        inFlightCount--;
+    }
+
+    synchronized boolean isLimited(long nowNanos) {
+        return refusal != null && nowNanos - refusalNanos < LIMIT_NANOS;
+    }
+
+    synchronized void recordSuccess() {
+        size += GROWTH_PER_SUCCESS;
+    }
+
+    synchronized void recordRefusal(String detail, long nowNanos) {
+        double maxSize = inFlightCount + TOLERATED_REFUSAL_COUNT;
+        size = Math.max(MIN_SIZE, (isLimited(nowNanos) ? Math.min(size, maxSize) : maxSize) - 1);
+        refusal = StitchgraphException.createSharedRefusal(
+                "not sent, because the server has just refused other calls: " + detail);
+        refusalNanos = nowNanos;
+    }
+}
