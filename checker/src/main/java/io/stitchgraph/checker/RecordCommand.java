@@ -56,7 +56,7 @@ final class RecordCommand implements Callable<Integer> {
         String token = tokenFile == null ? null : Files.readString(tokenFile).strip();
         try (var history = new HistoryFile(historyFile);
                 var client = new RecordingClient(history, url, caFile, token, load.isBesideBench)) {
-            var intensity = Workload.Intensity.FULL.withContention(load.contendingClientsPerServer);
+            var intensity = load.applyTo(Workload.Intensity.FULL);
             new Recorder(history, client, seed).recordHistory(intensity, runner -> {
                 System.out.println("The load is running; inject faults now.");
                 long endMicros = history.getTimeMicros() + TimeUnit.SECONDS.toMicros(durationSeconds);

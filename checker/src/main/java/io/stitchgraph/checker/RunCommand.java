@@ -85,14 +85,12 @@ final class RunCommand implements Callable<Integer> {
             cluster.runCommand("start", "--servers", serverCount, "--base-port", basePort);
             try (var client = new RecordingClient(history, cluster.getUrl(0), null, null, load.isBesideBench)) {
                 var intensity = isShort ? Workload.Intensity.SHORT : Workload.Intensity.FULL;
-                new Recorder(history, client, seed)
-                        .recordHistory(intensity.withContention(load.contendingClientsPerServer), runner -> {
-                            var injector =
-                                    new FaultInjector(cluster, outputDirectory.resolve("older-disk"), runner, seed);
-                            for (FaultType type : createSchedule()) {
-                                injector.injectFault(type);
-                            }
-                        });
+                new Recorder(history, client, seed).recordHistory(load.applyTo(intensity), runner -> {
+                    var injector = new FaultInjector(cluster, outputDirectory.resolve("older-disk"), runner, seed);
+                    for (FaultType type : createSchedule()) {
+                        injector.injectFault(type);
+                    }
+                });
             }
         }
         int exitCode = CheckHistoryCommand.printReport(HistoryChecker.checkHistory(historyFile, List.of()));

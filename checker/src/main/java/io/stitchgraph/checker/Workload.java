@@ -17,30 +17,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The concurrent clients, each a closed loop on a virtual thread. Every server has its own clients, so one that hangs
- * does not reduce the load on the others. From 20 servers up they pause longer, so that the rate stays about that of 10
- * to 19 servers. A pause never depends on a response time. Further clients use only the shards that the current fault
- * affects, which are a small share of a large cluster.
+ * does not reduce the load on the others. A pause never depends on a response time. Further clients use only the shards
+ * that the current fault affects, which are a small share of a large cluster.
  */
 final class Workload implements AutoCloseable {
     /**
      * @param thinkMillis a client's mean delay between requests
      * @param bulkEdgeCount the edges in each of about four bulk writes a second
      * @param contendingClientsPerServer the further clients that send the requests of {@link ContentionGenerator}
+     * @param delayFactor multiplies the delays of each server's own clients
      */
-    record Intensity(int clientsPerServer, int thinkMillis, int bulkEdgeCount, int contendingClientsPerServer) {
-        static final Intensity FULL = new Intensity(4, 15, 1500, 0);
-        static final Intensity SHORT = new Intensity(2, 100, 100, 0);
-
-        Intensity withContention(int clientCount) {
-            return new Intensity(clientsPerServer, thinkMillis, bulkEdgeCount, clientCount);
-        }
+    record Intensity(
+            int clientsPerServer, int thinkMillis, int bulkEdgeCount, int contendingClientsPerServer, int delayFactor) {
+        static final Intensity FULL = new Intensity(4, 15, 1500, 0, 1);
+        static final Intensity SHORT = new Intensity(2, 100, 100, 0, 1);
     }
 
     private interface Step {
         void run(RandomGenerator random) throws InterruptedException;
     }
 
-    private static final int REFERENCE_SERVER_COUNT = 10;
     private static final int MAX_PAGE_ATTEMPTS = 8;
     private static final int MAX_BURST_ATTEMPTS = 4;
     private static final int GIANT_GROWTH_NODE_COUNT = 40;
@@ -54,7 +50,6 @@ final class Workload implements AutoCloseable {
     private final OperationClient operations;
     private final Probes probes;
     private final Intensity intensity;
-    private final int delayFactor;
     private final SplittableRandom seedSource;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Set<Integer> loadedServerIds = ConcurrentHashMap.newKeySet();
@@ -78,7 +73,6 @@ final class Workload implements AutoCloseable {
         this.operations = operations;
         this.probes = probes;
         this.intensity = intensity;
-        delayFactor = Math.max(1, client.getServerIds().size() / REFERENCE_SERVER_COUNT);
         focusShardIds = probes.listShardIds();
         seedSource = new SplittableRandom(seed);
     }
@@ -135,7 +129,7 @@ final class Workload implements AutoCloseable {
         }
         startServerLoop(serverId, 500, _ -> client.fetchStatus(serverId));
         for (boolean isWrite : new boolean[] {false, true}) {
-            if (serverId % delayFactor == 0) {
+            if (serverId % intensity.delayFactor() == 0) {
                 startServerLoop(serverId, thinkMillis, _ -> sendRequest(serverId, probes.createGapProbe(isWrite)));
             }
             startServerLoop(
@@ -259,7 +253,7 @@ final class Workload implements AutoCloseable {
     }
 
     private void startServerLoop(int serverId, int meanDelayMillis, Step step) {
-        startLoop(meanDelayMillis * delayFactor, random -> {
+        startLoop(meanDelayMillis * intensity.delayFactor(), random -> {
             if (client.getServerIds().contains(serverId)) {
                 step.run(random);
             } else {

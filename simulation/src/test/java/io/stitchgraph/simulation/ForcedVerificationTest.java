@@ -260,7 +260,7 @@ class ForcedVerificationTest {
     }
 
     @Test
-    @ExpectedToFail("no surviving disk has a trace of the lost writes")
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "no surviving disk has a trace of the lost writes")
     void suspendsWhenOnlySurvivorMissedWrites() {
         var script = new ScriptedCluster(1, 3, 2);
         loseWrites(script);

@@ -224,7 +224,9 @@ class RestoredDisksTest {
     }
 
     @Test
-    @ExpectedToFail("the three disks are those of a power loss before the write")
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the three disks are those of a power loss before the write")
     void refusesWhenTwoOldDisksMeetLaggingOne() {
         var script = new ScriptedCluster(1, 3, 1);
         Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, List.of(0, 1));

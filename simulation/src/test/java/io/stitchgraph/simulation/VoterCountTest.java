@@ -143,7 +143,7 @@ class VoterCountTest {
 
     /** Between the promotion of server 3 and the removal of server 0, two of four voters are in their zone. */
     @Test
-    @ExpectedToFail("a group changes one voter at a time")
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "a group changes one voter at a time")
     void outlastsLossOfZoneAtEveryStepOfMoveWithinIt() {
         for (int delayMillis = 0; delayMillis < 1500; delayMillis += 10) {
             foundCluster(1, 0, 1, 2);

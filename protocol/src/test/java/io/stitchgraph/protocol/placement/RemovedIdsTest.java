@@ -26,7 +26,9 @@ class RemovedIdsTest {
 
     /** The founding servers and the placement are all that release 0.3.0 leaves after it has added and removed server 3. */
     @Test
-    @ExpectedToFail("release 0.3.0 stored nothing that tells a removed id from one that was never used")
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "release 0.3.0 stored nothing that tells a removed id from one that was never used")
     void refusesIdThatWasAddedAndRemovedWithoutRecord() {
         List<ServerAddress> servers = createServers();
         ClusterSettings settings = ClusterSettings.createDefault(1, 2, servers.subList(0, 3));

@@ -76,7 +76,9 @@ class DiskVerificationTest {
     }
 
     @Test
-    @ExpectedToFail("B and C are in the states that they would have if A had failed before the writes")
+    @ExpectedToFail(
+            withExceptions = IllegalStateException.class,
+            value = "B and C are in the states that they would have if A had failed before the writes")
     void waitsAfterRollbackOfDiskTogetherWithMemory() {
         TestCluster cluster = startGroup(3);
         SimulatedDisk.Snapshot oldDisk = cluster.getServer(B).getDisk().takeSnapshot();

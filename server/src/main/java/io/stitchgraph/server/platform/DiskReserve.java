@@ -67,6 +67,12 @@ public final class DiskReserve {
         return reserve;
     }
 
+    /** Reverses {@link #install}, for a process that outlives its data directory. */
+    void uninstall() throws IOException {
+        installed = null;
+        channel.close();
+    }
+
     /** Makes calls below directory fail on a full disk, instead of waiting or using the reserve. null ends the exclusion. */
     public static void setExcludedDirectory(@Nullable Path directory) {
         excludedDirectory =

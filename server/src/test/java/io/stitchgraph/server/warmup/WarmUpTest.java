@@ -11,6 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,22 +41,30 @@ class WarmUpTest {
 
     @Test
     void preallocatesTheHeapAndFreesItAgain() throws InterruptedException {
-        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long byteCount = 128 << 20;
         System.gc();
         long usedBytes =
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-        long allocatedBytes = threads.getTotalThreadAllocatedBytes();
+        long allocatedBytes = measureBytesOfEndedThreads();
         HeapPreallocation.startThread(byteCount).join();
         // The JVM adds a thread's bytes to the total only after join has returned.
         long deadlineNanos = System.nanoTime() + 10_000_000_000L;
-        while (threads.getTotalThreadAllocatedBytes() - allocatedBytes <= byteCount * 9 / 10
+        while (measureBytesOfEndedThreads() - allocatedBytes <= byteCount * 9 / 10
                 && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(100);
         }
-        assertThat(threads.getTotalThreadAllocatedBytes() - allocatedBytes).isGreaterThan(byteCount * 9 / 10);
+        assertThat(measureBytesOfEndedThreads() - allocatedBytes).isGreaterThan(byteCount * 9 / 10);
         assertThat(ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed())
                 .isLessThan(usedBytes + byteCount / 2);
+    }
+
+    /** Leaves out the live threads, so that their allocations cannot stand in for those of the joined one. */
+    private static long measureBytesOfEndedThreads() {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        return threads.getTotalThreadAllocatedBytes()
+                - LongStream.of(threads.getThreadAllocatedBytes(threads.getAllThreadIds()))
+                        .filter(byteCount -> byteCount > 0)
+                        .sum();
     }
 
     @Test
