@@ -29,10 +29,12 @@ final class FaultSchedule {
     private final Random random;
     private final TestCluster cluster;
     private final boolean hasSmallGroups;
+    private final boolean hasCleanStops;
     private final Map<Integer, SimulatedDisk.Snapshot> diskCopies = new HashMap<>();
     private int damagedServerId = NO_SERVER;
 
-    FaultSchedule(long seed) {
+    FaultSchedule(long seed, boolean hasCleanStops) {
+        this.hasCleanStops = hasCleanStops;
         random = new Random(new SplittableRandom(seed).nextLong());
         int serverCount = 3 + random.nextInt(4);
         hasSmallGroups = random.nextInt(5) == 0;
@@ -58,7 +60,11 @@ final class FaultSchedule {
         });
         for (int faultIndex = 0; faultIndex < FAULT_COUNT; faultIndex++) {
             cluster.runForMillis(random.nextInt(random.nextBoolean() ? 20 : 700));
-            injectFault(random.nextInt(cluster.serverCount));
+            if (hasCleanStops && random.nextInt(4) == 0) {
+                injectCleanStop(random.nextInt(cluster.serverCount));
+            } else {
+                injectFault(random.nextInt(cluster.serverCount));
+            }
         }
         stopFaults();
         cluster.runForMillis(500);
@@ -125,6 +131,61 @@ final class FaultSchedule {
         }
     }
 
+    /**
+     * Stops a server cleanly beside a crashed one, and starts it again. Its disk may then return to the copy from that
+     * stop, after other servers have failed and recovered.
+     */
+    private void injectCleanStop(int serverId) {
+        resumeServers();
+        cluster.runForMillis(random.nextInt(500));
+        crashOtherServers(serverId);
+        if (!cluster.isActive(serverId)) {
+            return;
+        }
+        SimulatedServer server = cluster.getServer(serverId);
+        cluster.stopCleanly(serverId);
+        SimulatedDisk.Snapshot stoppedDisk = server.getDisk().takeSnapshot();
+        diskCopies.put(serverId, stoppedDisk);
+        if (random.nextBoolean()) {
+            server.losePower();
+        }
+        if (random.nextBoolean()) {
+            resumeServers();
+            crashOtherServers(serverId);
+        } else {
+            startServer(serverId);
+        }
+        cluster.runForMillis(random.nextInt(random.nextBoolean() ? 10 : 1000));
+        if (random.nextBoolean() && mayDamageDisk(serverId)) {
+            damagedServerId = serverId;
+            server.losePower();
+            server.getDisk().restoreSnapshot(stoppedDisk);
+            List<Integer> runningIds = IntStream.range(0, cluster.serverCount)
+                    .filter(cluster::isActive)
+                    .boxed()
+                    .toList();
+            runningIds.stream()
+                    .filter(_ -> random.nextInt(4) > 0)
+                    .forEach(id -> cluster.getServer(id).crash());
+            IntStream.range(0, cluster.serverCount)
+                    .filter(id ->
+                            !runningIds.contains(id) && !cluster.getServer(id).isRunning())
+                    .forEach(this::startServer);
+            cluster.runForMillis(random.nextInt(1000));
+        }
+    }
+
+    private void crashOtherServers(int serverId) {
+        for (int count = 0; count < (cluster.serverCount - 1) / 2; count++) {
+            cluster.getServer((serverId + 1 + random.nextInt(cluster.serverCount - 1)) % cluster.serverCount)
+                    .crash();
+        }
+    }
+
+    private boolean mayDamageDisk(int serverId) {
+        return !hasSmallGroups && (damagedServerId == NO_SERVER || damagedServerId == serverId || hasRecovered());
+    }
+
     private void pauseServer(int serverId) {
         if (cluster.isActive(serverId)) {
             cluster.getServer(serverId).pause();
@@ -167,7 +228,7 @@ final class FaultSchedule {
     }
 
     private void damageDisk(int serverId) {
-        if (hasSmallGroups || (damagedServerId != NO_SERVER && damagedServerId != serverId && !hasRecovered())) {
+        if (!mayDamageDisk(serverId)) {
             return;
         }
         damagedServerId = serverId;

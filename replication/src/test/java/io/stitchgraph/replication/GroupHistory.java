@@ -45,7 +45,7 @@ public final class GroupHistory {
         return digestsByIndex.isEmpty() ? 0 : digestsByIndex.lastKey();
     }
 
-    long getLastTerm() {
+    public long getLastTerm() {
         return lastTerm;
     }
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -79,6 +80,24 @@ public final class TestCluster {
 
     public void startServer(int serverId) {
         getServer(serverId).start(platform -> new ServerProcess(serverId, platform));
+    }
+
+    /** Stops a server as SIGTERM does, and keeps its marker. Returns early if a fault ends or delays the stop. */
+    public void stopCleanly(int serverId) {
+        SimulatedServer server = getServer(serverId);
+        ReplicationHost host = getHost(serverId);
+        var isDurable = new AtomicBoolean();
+        server.execute(() -> {
+            host.setStopping(true);
+            host.recordStop(() -> isDurable.set(true));
+        });
+        simulation.getScheduler().runUntil(() -> isDurable.get() || !server.isRunning(), Duration.ofSeconds(1));
+        server.crash();
+    }
+
+    /** Makes the first start of each server one on an empty disk, without the permission to found the cluster. */
+    public void disableFounding() {
+        IntStream.range(0, serverCount).forEach(foundedServerIds::add);
     }
 
     public SimulatedServer getServer(int serverId) {

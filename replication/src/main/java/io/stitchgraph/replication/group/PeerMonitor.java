@@ -63,6 +63,7 @@ public final class PeerMonitor {
     private long lastRoundNanos;
     private long lastStampNanos;
     private boolean isRoundScheduled;
+    private boolean isStopping;
 
     public PeerMonitor(
             Platform platform,
@@ -88,6 +89,10 @@ public final class PeerMonitor {
 
     public void setTimeouts(Timeouts timeouts) {
         this.timeouts = timeouts;
+    }
+
+    public void setStopping(boolean isStopping) {
+        this.isStopping = isStopping;
     }
 
     /** Sends a heartbeat to serverId after the current batch of events. */
@@ -163,7 +168,9 @@ public final class PeerMonitor {
             LocalReplica replica = replicas.get(report.groupId());
             if (replica != null) {
                 replica.handleContact(
-                        senderId, new Peers.Contact(report, now, link.roundTripStartNanos, heartbeat.syncNanos()));
+                        senderId,
+                        new Peers.Contact(
+                                report, now, link.roundTripStartNanos, heartbeat.syncNanos(), heartbeat.isStopping()));
             }
         }
     }
@@ -214,6 +221,7 @@ public final class PeerMonitor {
                 link.received,
                 link.needsReply || (isLate && isPeriodic),
                 getSyncNanos(),
+                isStopping,
                 reports);
         transport.sendMessage(serverId, MessageCodec.encodeHeartbeat(heartbeat));
     }

@@ -23,9 +23,13 @@ public final class Peers {
     /** Peers exchange heartbeats several times in this period, and it is safely below the promised 2 s. */
     static final long CONTACT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
 
-    /** A peer's last report, when it arrived, when the heartbeat that it answers was sent, and the peer's sync time. */
+    /** A peer's last report, when it arrived, when the heartbeat that it answers was sent, and that heartbeat's fields. */
     public record Contact(
-            Heartbeat.ReplicaState report, long receivedNanos, long roundTripStartNanos, long syncNanos) {}
+            Heartbeat.ReplicaState report,
+            long receivedNanos,
+            long roundTripStartNanos,
+            long syncNanos,
+            boolean isStopping) {}
 
     private final int ownId;
     private final EventLoop loop;

@@ -348,6 +348,20 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
         return isIdle;
     }
 
+    boolean bootstrapReplica() {
+        return verifier.bootstrapReplica();
+    }
+
+    /** Returns null unless this replica is a voter whose verification is durable, and so may write a stop record. */
+    @Nullable
+    GroupContext findStoppableContext() {
+        return verifier.describeWait() == null
+                        && isInGroupHistory()
+                        && getVoters().contains(context.serverId)
+                ? context
+                : null;
+    }
+
     boolean isReplaying() {
         return driver.isRestoring() || (driver.isRunning() && driver.getAppliedIndex() < log.getCommitIndex());
     }

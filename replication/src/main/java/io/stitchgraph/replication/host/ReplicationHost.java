@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +170,30 @@ public final class ReplicationHost {
         replicas.put(groupId, replica);
         scheduleTick(0);
         return replica;
+    }
+
+    /**
+     * Creates the cluster as isFounding of {@link #open} does, but on a running server. It changes only the empty replicas
+     * of founding members that know of no election. onDurable receives their number.
+     */
+    public void bootstrapReplicas(IntConsumer onDurable) {
+        int replicaCount = (int) replicas.values().stream()
+                .filter(GroupReplica::bootstrapReplica)
+                .count();
+        store.runWhenDurable(() -> onDurable.accept(replicaCount));
+    }
+
+    /** Tells the peers whether this process is about to end, so that their stop records do not name it. */
+    public void setStopping(boolean isStopping) {
+        services.monitor().setStopping(isStopping);
+    }
+
+    /**
+     * Writes a stop record for each replica that its group needs for a majority, and stops those replicas. End the process
+     * once onDurable runs.
+     */
+    public void recordStop(Runnable onDurable) {
+        new StopRecorder(loop, replicas, () -> store.runWhenDurable(onDurable)).pollPeers();
     }
 
     /** Stops the group's replica, if it was started, and keeps its log and checkpoint. It may be started again. */

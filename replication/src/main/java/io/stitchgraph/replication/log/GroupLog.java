@@ -19,6 +19,7 @@ import java.util.TreeMap;
  */
 public final class GroupLog {
     public static final int NO_VOTE = -1;
+    public static final int NO_CONFIRMER = -1;
 
     private final WriteAheadLog writeAheadLog;
     private final int groupId;
@@ -35,6 +36,7 @@ public final class GroupLog {
     /** The state in the records, which a restart continues from. */
     private DiskState recordedDiskState;
 
+    private int confirmerId;
     private DiskGenerations generations;
     private DiskGenerations durableGenerations;
     private int term;
@@ -48,7 +50,9 @@ public final class GroupLog {
     private long voteSequence;
     private boolean isCheckpointRequested;
 
-    GroupLog(WriteAheadLog writeAheadLog, LogRecord.State state, List<LogRecovery.StoredEntry> entries) {
+    GroupLog(WriteAheadLog writeAheadLog, LogRecovery.RecoveredGroup group) {
+        LogRecord.State state = group.state();
+        confirmerId = group.confirmerId();
         this.writeAheadLog = writeAheadLog;
         groupId = state.groupId();
         isStored = state.isStored();
@@ -64,7 +68,7 @@ public final class GroupLog {
         membership = checkpoint.membership();
         memberships.put(base.index(), membership);
         commitIndex = state.commitIndex();
-        entries.forEach(stored -> addSlot(stored.entry(), stored.sequence()));
+        group.entries().forEach(stored -> addSlot(stored.entry(), stored.sequence()));
         durableIndex = getLastIndex();
     }
 
@@ -94,6 +98,17 @@ public final class GroupLog {
     /** Changes the disk state without recording it, so that a restart undoes the change. */
     public void setVolatileDiskState(DiskState newDiskState) {
         diskState = newDiskState;
+    }
+
+    /** Returns the peer that the stop record names, or {@link #NO_CONFIRMER} without one. See {@code DiskVerifier}. */
+    public int getConfirmerId() {
+        return confirmerId;
+    }
+
+    /** Writes the stop record, or with {@link #NO_CONFIRMER} deletes it. */
+    public void setConfirmerId(int newConfirmerId) {
+        confirmerId = newConfirmerId;
+        appendStateRecord();
     }
 
     public DiskGenerations getGenerations() {
@@ -324,6 +339,9 @@ public final class GroupLog {
                 getLastIndex(),
                 deletedPosition,
                 generations));
+        if (confirmerId != NO_CONFIRMER) {
+            writeAheadLog.appendRecord(new LogRecord.Stop(groupId, confirmerId));
+        }
     }
 
     /** Returns the sequence of the batch with the first entry after the checkpoint, or Long.MAX_VALUE. */

@@ -18,6 +18,7 @@ sealed interface LogRecord {
     int STATE_V2 = 3;
 
     int STATE = 4;
+    int STOP = 5;
 
     /**
      * Added once to the term of an older record, which makes an upgrade count as a recovery. The root then logs a gap, so
@@ -28,9 +29,10 @@ sealed interface LogRecord {
     void encode(ByteWriter writer);
 
     static LogRecord decode(ByteReader reader) {
-        int type = reader.readVarintBelow(STATE + 1);
+        int type = reader.readVarintBelow(STOP + 1);
         return switch (type) {
             case HOST -> new Host(reader.readLong(), reader.readBoolean());
+            case STOP -> new Stop(reader.readVarint32(), reader.readVarint32());
             case STATE, STATE_V2, STATE_V1 ->
                 new State(
                         reader.readVarint32(),
@@ -90,6 +92,14 @@ sealed interface LogRecord {
             checkpoint.encode(writer);
             deleted.encode(writer.writeVarint(commitIndex).writeVarint(lastIndex));
             generations.encode(writer);
+        }
+    }
+
+    /** The stop record of {@code DiskVerifier}. It follows the group's {@link State}, and the next State ends it. */
+    record Stop(int groupId, int confirmerId) implements LogRecord {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(STOP).writeVarint(groupId).writeVarint(confirmerId);
         }
     }
 

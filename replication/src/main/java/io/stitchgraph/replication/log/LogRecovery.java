@@ -23,8 +23,8 @@ public final class LogRecovery {
     /** An entry and the batch that holds it. */
     record StoredEntry(Entry entry, long sequence) {}
 
-    /** A group's state, and the consecutive entries that follow its checkpoint. */
-    record RecoveredGroup(LogRecord.State state, List<StoredEntry> entries) {
+    /** A group's state, the consecutive entries that follow its checkpoint, and the confirmer in its stop record. */
+    record RecoveredGroup(LogRecord.State state, List<StoredEntry> entries, int confirmerId) {
         boolean hasSingleVoter() {
             Membership membership = entries.stream()
                     .map(stored -> stored.entry().membership())
@@ -180,6 +180,7 @@ public final class LogRecovery {
                     hasRecentGap = false;
                 }
                 case LogRecord.State record -> getGroup(record.groupId()).replayState(record);
+                case LogRecord.Stop record -> getGroup(record.groupId()).confirmerId = record.confirmerId();
                 case LogRecord.Entries record -> getGroup(record.groupId()).replayEntries(record, lastSequence);
             }
         }
@@ -195,9 +196,11 @@ public final class LogRecovery {
         private LogRecord.@Nullable State state;
         private long commitIndex;
         private long lastIndex;
+        private int confirmerId = GroupLog.NO_CONFIRMER;
 
         void replayState(LogRecord.State record) {
             state = record;
+            confirmerId = GroupLog.NO_CONFIRMER;
             commitIndex = record.commitIndex();
             lastIndex = record.lastIndex();
             entries.headMap(record.checkpoint().getIndex(), true).clear();
@@ -242,7 +245,8 @@ public final class LogRecovery {
                             prefixEnd,
                             last.deleted(),
                             last.generations()),
-                    prefix);
+                    prefix,
+                    confirmerId);
         }
     }
 }

@@ -76,7 +76,7 @@ public final class LogStore {
         segments = new LogSegments(platform, directory, recovery.getSegments(), checkpointBytes, binding, scrubber);
         writeAheadLog = new WriteAheadLog(platform, segments, recovery.getLastSequence(), this::appendSegmentHeader);
         for (LogRecovery.RecoveredGroup group : groups) {
-            logs.put(group.state().groupId(), new GroupLog(writeAheadLog, group.state(), group.entries()));
+            logs.put(group.state().groupId(), new GroupLog(writeAheadLog, group));
         }
         recovery.getUnreadableSegments().stream()
                 .filter(segments::isUsed)
@@ -129,6 +129,11 @@ public final class LogStore {
         return writeAheadLog.getSyncNanos();
     }
 
+    /** Runs task once every record so far is durable. */
+    public void runWhenDurable(Runnable task) {
+        writeAheadLog.runWhenDurable(writeAheadLog.appendRecord(host), task);
+    }
+
     public List<GroupLog> getStoredLogs() {
         return logs.values().stream().filter(GroupLog::isStored).toList();
     }
@@ -170,7 +175,7 @@ public final class LogStore {
                         ? LogPosition.NONE
                         : Collections.max(List.of(previous.getLastPosition(), previous.getDeletedPosition())),
                 previous == null ? DiskGenerations.NONE : previous.getDurableGenerations());
-        var log = new GroupLog(writeAheadLog, state, List.of());
+        var log = new GroupLog(writeAheadLog, new LogRecovery.RecoveredGroup(state, List.of(), GroupLog.NO_CONFIRMER));
         logs.put(groupId, log);
         log.appendStateRecord();
         return log;

@@ -14,8 +14,10 @@ import java.util.List;
  * @param sent the sender's process and clock
  * @param echoed the newest stamp that the sender has received from the receiver
  * @param syncNanos how long the sender's log currently takes to sync
+ * @param isStopping whether the sender's process is about to end
  */
-public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, List<ReplicaState> reports) {
+public record Heartbeat(
+        Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, boolean isStopping, List<ReplicaState> reports) {
     /** A time on the clock of one run of a server's process, which the random incarnation identifies. */
     public record Stamp(long incarnation, long nanos) {
         public static final Stamp NONE = new Stamp(0, 0);
@@ -104,12 +106,16 @@ public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncN
                 Stamp.decode(reader),
                 reader.readBoolean(),
                 reader.readVarint(),
+                reader.readBoolean(),
                 reader.readList(ReplicaState::decode));
     }
 
     public void encode(ByteWriter writer) {
         sent.encode(writer);
         echoed.encode(writer);
-        writer.writeBoolean(needsReply).writeVarint(syncNanos).writeList(reports, ReplicaState::encode);
+        writer.writeBoolean(needsReply)
+                .writeVarint(syncNanos)
+                .writeBoolean(isStopping)
+                .writeList(reports, ReplicaState::encode);
     }
 }

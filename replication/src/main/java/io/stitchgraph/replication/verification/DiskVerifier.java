@@ -50,6 +50,12 @@ import org.slf4j.LoggerFactory;
  * matches the marker needs only <em>confirmation</em>: reports from a bare majority, itself included. A report with a
  * higher generation than the disk's own shows, at any time, that the disk is outdated.
  *
+ * <p>A replica that stops cleanly can write a <em>stop record</em>, after which it sends nothing. The record names one
+ * peer as its <em>confirmer</em>, and obliges every run that starts from this disk to claim a generation, with or without a
+ * marker. A bare majority suffices for that claim if it includes the confirmer. Any two such majorities share the
+ * confirmer, and each shares a peer with any sufficient evidence. So if one of them knows no later generation, no run has
+ * voted or acknowledged since the stop, and the disk is current. The claim deletes the record.
+ *
  * <p>Evidence without a verified majority is wrong if several disks are old copies, so it raises the term as a {@link
  * Recovery}, which makes the next leader audit its log. A <em>witness</em> outside the group can stand in for the
  * reports beyond a bare majority: it supplies a required position, and a term above all that the lost disk can have used.
@@ -79,9 +85,12 @@ public final class DiskVerifier {
     private final Map<Integer, Long> peerNonces = new TreeMap<>();
 
     /** Whether this is the group's first start, which leaves nothing to audit. */
-    private final boolean isFounding;
+    private boolean isFounding;
 
     private final boolean hasStartedOnCurrentDisk;
+
+    /** The confirmer in the stop record of this start, for as long as that record can still verify the disk. */
+    private int confirmerId;
 
     private boolean isVerified;
     private boolean isVerificationDurable;
@@ -112,6 +121,7 @@ public final class DiskVerifier {
         log = context.log;
         isFounding = log.getTerm() == 0 && log.getDiskState() == DiskState.UNVERIFIED;
         hasStartedOnCurrentDisk = isAwaitingConfirmation();
+        confirmerId = log.getDiskState() == DiskState.LOST ? GroupLog.NO_CONFIRMER : log.getConfirmerId();
         token = context.random.nextLong();
         nonce = createNonce();
     }
@@ -173,6 +183,7 @@ public final class DiskVerifier {
                 core.becomeFollower(log.getTerm());
             }
             claimedGeneration = NO_CLAIM;
+            confirmerId = GroupLog.NO_CONFIRMER;
             requiredPosition = null;
             witness = null;
             forcedFloor = null;
@@ -198,7 +209,19 @@ public final class DiskVerifier {
         newestHeardPosition = Collections.max(List.of(newestHeardPosition, findNewestVoterLog()));
         Map<Integer, Evidence> evidence = collectEvidence();
         Evidence newest = findNewest(evidence);
-        if (isAwaitingConfirmation()) {
+        if (confirmsStop(evidence, newest.membership())) {
+            if (claimedGeneration == NO_CLAIM) {
+                claimGeneration(1);
+            } else if (isClaimDurable()) {
+                LOGGER.info(
+                        "groupId={} is verified: serverId={} knows of no run since the clean stop",
+                        log.getGroupId(),
+                        confirmerId);
+                markVerified();
+            }
+            return;
+        }
+        if (isAwaitingConfirmation() && confirmerId == GroupLog.NO_CONFIRMER) {
             if (newest.membership()
                             .hasMajority(id -> evidence.containsKey(id) && !hasDiskState(evidence, id, DiskState.LOST))
                     || isSufficient(evidence, newest)) {
@@ -256,6 +279,21 @@ public final class DiskVerifier {
                 .toList();
     }
 
+    /** Makes the empty replica of a founding member count as intact. Returns false if the group is known to have existed. */
+    public boolean bootstrapReplica() {
+        if (log.getDiskState() != DiskState.LOST
+                || log.getTerm() != 0
+                || !log.getDeletedPosition().equals(LogPosition.NONE)
+                || log.getGenerations().getGeneration(context.serverId) != 0
+                || !log.getMembership().isMember(context.serverId)) {
+            return false;
+        }
+        isFounding = true;
+        log.setDiskState(DiskState.UNVERIFIED);
+        context.scheduleStep();
+        return true;
+    }
+
     public void forceVerification() {
         if (!isVerified()) {
             LOGGER.warn("groupId={} is verified by force at {}", log.getGroupId(), log.getLastPosition());
@@ -295,6 +333,10 @@ public final class DiskVerifier {
         List<Integer> silentIds = membership.getMembers().stream()
                 .filter(id -> !evidence.containsKey(id))
                 .toList();
+        if (confirmerId != GroupLog.NO_CONFIRMER) {
+            return "unverified: the server has stopped cleanly; waiting for reports from server %d and %d verified voters in all, itself included (voters %s, no report from %s)"
+                    .formatted(confirmerId, membership.getMajority(), membership.voters(), silentIds);
+        }
         if (isAwaitingConfirmation()) {
             return "unverified: the process has restarted; waiting for reports from %d intact voters, itself included (voters %s, no report from %s)"
                     .formatted(membership.getMajority(), membership.voters(), silentIds);
@@ -313,6 +355,23 @@ public final class DiskVerifier {
                         membership.voters(),
                         silentIds,
                         lostIds);
+    }
+
+    /**
+     * Returns whether evidence has the confirmer and a bare majority. Unless the marker vouches for this disk, the proof
+     * rests on their disks, so they must be verified: copies of all disks then still start with a {@link Recovery}.
+     */
+    private boolean confirmsStop(Map<Integer, Evidence> evidence, Membership membership) {
+        if (!evidence.containsKey(confirmerId) || isContradicted()) {
+            return false;
+        }
+        if (hasStartedOnCurrentDisk) {
+            return membership.hasMajority(
+                    id -> evidence.containsKey(id) && !hasDiskState(evidence, id, DiskState.LOST));
+        }
+        return hasDiskState(evidence, confirmerId, DiskState.VERIFIED)
+                && membership.hasMajority(
+                        id -> id == context.serverId || hasDiskState(evidence, id, DiskState.VERIFIED));
     }
 
     /** A log from an abandoned history can end above the required position. The majority can elect a leader without it. */
@@ -363,11 +422,20 @@ public final class DiskVerifier {
      * may know. Safety does not depend on it: with a wrong clock, that peer makes this replica repeat its verification.
      */
     private void claimGeneration(int increment) {
+        if (log.getConfirmerId() != GroupLog.NO_CONFIRMER) {
+            // One batch has these changes and the claim. After a crash, the marker must not replace the confirmer.
+            log.setConfirmerId(GroupLog.NO_CONFIRMER);
+            log.setDiskState(Collections.max(List.of(log.getDiskState(), DiskState.UNVERIFIED)));
+        }
         long clockGeneration = isFounding
                 ? 0
                 : TimeUnit.MILLISECONDS.toSeconds(context.epochMillis.getAsLong()) - CLOCK_ORIGIN_SECONDS;
         claimedGeneration = Math.max(log.getGenerations().getGeneration(context.serverId) + increment, clockGeneration);
         storeGenerations(log.getGenerations().withGeneration(context.serverId, claimedGeneration));
+    }
+
+    private boolean isClaimDurable() {
+        return log.getDurableGenerations().getGeneration(context.serverId) == claimedGeneration;
     }
 
     private void storeGenerations(DiskGenerations generations) {
@@ -391,12 +459,13 @@ public final class DiskVerifier {
     private void advanceClaim(
             Map<Integer, Evidence> evidence, LogPosition newRequiredPosition, Recovery newRecovery, int minTerm) {
         if (claimedGeneration == NO_CLAIM) {
+            // This claim may hide a later generation that only the confirmer knows.
+            confirmerId = GroupLog.NO_CONFIRMER;
             claimGeneration(1);
             return;
         }
         // Each one is valid by itself. The lowest neither moves away under load nor depends on a dead peer.
-        if (log.getDurableGenerations().getGeneration(context.serverId) != claimedGeneration
-                || (requiredPosition != null && newRequiredPosition.isAtLeast(requiredPosition))) {
+        if (!isClaimDurable() || (requiredPosition != null && newRequiredPosition.isAtLeast(requiredPosition))) {
             return;
         }
         int term = evidence.values().stream().mapToInt(Evidence::term).reduce(minTerm, Math::max);
@@ -418,6 +487,7 @@ public final class DiskVerifier {
             log.runWhenDurable(() -> isVerificationDurable = true);
         }
         nonce = 0;
+        confirmerId = GroupLog.NO_CONFIRMER;
         context.scheduleStep();
     }
 

@@ -93,7 +93,8 @@ class DecoderFuzzTest {
                 5,
                 990,
                 true);
-        var heartbeat = new Heartbeat(new Heartbeat.Stamp(1, -2), Heartbeat.Stamp.NONE, true, 500, List.of(report));
+        var heartbeat =
+                new Heartbeat(new Heartbeat.Stamp(1, -2), Heartbeat.Stamp.NONE, true, 500, true, List.of(report));
         var writer = new ByteWriter();
         heartbeat.encode(writer);
         assertThat(Heartbeat.decode(new ByteReader(writer.toByteArray()))).isEqualTo(heartbeat);
@@ -104,6 +105,7 @@ class DecoderFuzzTest {
     void decodesOrRejectsMutatedLogRecords() {
         List<LogRecord> records = List.of(
                 new LogRecord.Host(-1, true),
+                new LogRecord.Stop(3, 2),
                 new LogRecord.State(
                         7,
                         true,
