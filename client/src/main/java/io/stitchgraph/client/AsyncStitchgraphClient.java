@@ -261,6 +261,12 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                 json -> json.getLong("placementEpoch"));
     }
 
+    /** The call behind {@code cluster bootstrap}. The result is the number of replicas that it has changed. */
+    public CompletableFuture<Integer> bootstrapServer(URI server) {
+        Request request = Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/admin/bootstrap", RequestEncoder.encodeEmptyObject());
+        return send(request.withServer(ClientOptions.normalizeUrl(server)), json -> json.getInt("foundedReplicaCount"));
+    }
+
     public CompletableFuture<Integer> forceVerification(URI server) {
         Request request = Request.createPost(
                 Kind.AT_MOST_ONCE_WRITE, "/v1/admin/force-verification", RequestEncoder.encodeEmptyObject());

@@ -528,6 +528,24 @@ paths:
                   placeholderIds: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/admin/bootstrap:
+    post:
+      operationId: bootstrapServer
+      summary: Makes this server's empty replicas found their groups, as a founding file does. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [foundedReplicaCount]
+                properties:
+                  foundedReplicaCount: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/admin/force-verification:
     post:
       operationId: forceVerification

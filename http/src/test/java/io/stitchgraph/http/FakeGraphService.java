@@ -294,6 +294,11 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
+    public void bootstrapServer(Callback<Integer> callback) {
+        callback.handleSuccess(4);
+    }
+
+    @Override
     public int forceVerification() {
         return 2;
     }

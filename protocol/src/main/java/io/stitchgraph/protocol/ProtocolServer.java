@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol;
 
+import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
@@ -153,7 +154,13 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     /** While this is true, leadership, relaying and reads leave this server. It still answers what it receives. */
     public void setDraining(boolean isDraining) {
+        host.setStopping(isDraining);
         context.view().setDraining(isDraining);
+    }
+
+    /** The last step of a clean stop, after which the process must end. See {@link ReplicationHost#recordStop}. */
+    public void recordStop(Runnable onDurable) {
+        host.recordStop(onDurable);
     }
 
     /** accessDigest stands for the tokens and placeholders in use. Servers with different ones are reported. */
@@ -203,6 +210,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     public ServerStatus getStatus() {
         return new StatusReporter(context, replicas, rootLink, monitor, router)
                 .getStatus(gateway.getWriteCostInFlight());
+    }
+
+    @Override
+    public void bootstrapServer(Callback<Integer> callback) {
+        host.bootstrapReplicas(callback::handleSuccess);
     }
 
     @Override

@@ -79,7 +79,7 @@ public final class JsonFiles {
         }
     }
 
-    private static String formatJson(Object value) throws IOException {
+    public static String formatJson(Object value) throws IOException {
         return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
     }
 }

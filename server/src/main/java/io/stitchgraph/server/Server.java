@@ -206,7 +206,7 @@ public final class Server {
             return false;
         }
         if (!Files.isWritable(file.resolveSibling("."))) {
-            throw new IOException("the first start must delete " + file + ", but its directory is not writable");
+            throw new IOException("the first start must delete " + file + ", but its directory is not writable; start without that file, and run 'stitchgraph cluster bootstrap'");
         }
         return true;
     }

@@ -1,5 +1,7 @@
 package io.stitchgraph.server;
 
+import io.stitchgraph.protocol.api.ServerStatus;
+import java.util.concurrent.CountDownLatch;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.ProtocolServer;
@@ -13,14 +15,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drains a server in the JVM's shutdown hook, after SIGTERM or SIGINT. It only moves work away, and writes nothing: the
- * process then ends as in a crash, and may be killed at any point. journal/process-lifecycle.md has the design.
+ * Drains a server in the JVM's shutdown hook, after SIGTERM or SIGINT. It moves work away, and ends with the
+ * stop records, which only spare the next start a wait: the process may be killed at any point. journal/process-lifecycle.md has the design.
  */
 record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http) implements Runnable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShutdownSequence.class);
 
     /** The longest time for leadership and clients to move, during which the server still serves everything. */
     private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(Long.getLong("stitchgraph.drainMillis", 3000));
+
+    /** The longest time for which the drain waits until the server is restartable. For supervisors that cannot ask first. */
+    private static final Duration RESTARTABLE_TIMEOUT = Duration.ofMillis(Long.getLong("stitchgraph.restartableTimeoutMillis", 0));
+
+    private static final Duration STOP_RECORD_TIMEOUT = Duration.ofSeconds(1);
 
     /** The default timeout of a request. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -32,12 +39,14 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
 
     @Override
     public void run() {
-        long startNanos = System.nanoTime();
-        LOGGER.info("draining");
         try {
+            waitUntilRestartable();
+            long startNanos = System.nanoTime();
+            LOGGER.info("draining");
             loop.execute(() -> protocol.setDraining(true));
             HandoverState state = waitForHandover();
             boolean hasFinished = http.drainRequests(REQUEST_TIMEOUT);
+            recordStop();
             LOGGER.info(
                     "drained in {} ms with handoverState={}{}",
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
@@ -45,6 +54,31 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
                     hasFinished ? "" : "; unfinished requests are cut off");
         } catch (InterruptedException | ExecutionException | TimeoutException exception) {
             LOGGER.warn("the drain ended early: {}", exception.toString());
+        }
+    }
+
+    /** A server that is not ready serves nobody by waiting, as when all servers stop. */
+    private void waitUntilRestartable() throws InterruptedException, ExecutionException, TimeoutException {
+        long startNanos = System.nanoTime();
+        String loggedBlocker = null;
+        while (System.nanoTime() - startNanos < RESTARTABLE_TIMEOUT.toNanos()) {
+            ServerStatus status = CompletableFuture.supplyAsync(protocol::getStatus, loop).get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            if (status.restartBlocker() == null || !status.ready()) {
+                return;
+            }
+            if (loggedBlocker == null) {
+                loggedBlocker = status.restartBlocker();
+                LOGGER.info("the drain waits for up to {} ms, because {}", RESTARTABLE_TIMEOUT.toMillis(), loggedBlocker);
+            }
+            Thread.sleep(POLL_INTERVAL.multipliedBy(10));
+        }
+    }
+
+    private void recordStop() throws InterruptedException {
+        var durability = new CountDownLatch(1);
+        loop.execute(() -> protocol.recordStop(durability::countDown));
+        if (!durability.await(STOP_RECORD_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+            LOGGER.warn("the log was not synced within {} ms, so this stop may count as a crash", STOP_RECORD_TIMEOUT.toMillis());
         }
     }
 

@@ -217,7 +217,10 @@ class ServerSecurityTest {
 
     private Credentials issueCertificate(String peerName, String algorithm, Duration validity) throws Exception {
         return authority.issueCertificate(
-                peerName, "127.0.0.1", KeyPairGenerator.getInstance(algorithm).generateKeyPair(), validity);
+                peerName,
+                List.of("127.0.0.1"),
+                KeyPairGenerator.getInstance(algorithm).generateKeyPair(),
+                validity);
     }
 
     private void writeCredentials(Credentials credentials) throws Exception {

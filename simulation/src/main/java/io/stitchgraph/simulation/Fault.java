@@ -47,7 +47,12 @@ enum Fault {
     /** One server drains, as it does before it stops, and then continues. */
     DRAINING_SERVER(3),
     /** Every server in turn drains as after SIGTERM, and ends at any point of that. */
-    ROLLING_RESTART(2);
+    ROLLING_RESTART(2),
+    /**
+     * A server stops cleanly, mostly beside a dead one, and returns with or without its marker. Its disk may later return
+     * to the copy from that stop.
+     */
+    CLEAN_STOP(5);
 
     private final int weight;
 
@@ -71,6 +76,7 @@ enum Fault {
                     LATENT_FLIPPED_BIT,
                     MISPLACED_FILE,
                     POWER_LOSS_BESIDE_DESTROYED_SERVER,
+                    CLEAN_STOP,
                     REBOOT_BESIDE_DEAD_SERVER -> true;
             default -> false;
         };

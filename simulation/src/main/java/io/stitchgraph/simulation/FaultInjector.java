@@ -65,6 +65,7 @@ final class FaultInjector {
     private final Map<String, Long> faultCounts = new TreeMap<>();
     private final RecoveryCauses recoveryCauses = new RecoveryCauses();
     private boolean isRedundancyReduced = true;
+    private int redundancyRestorationCount;
     private boolean canRootOutlastPowerLoss;
     private long observedEpoch = -1;
     private boolean isStopped;
@@ -132,6 +133,7 @@ final class FaultInjector {
         latentDamage.observeRepair();
         if (isRedundancyReduced && operator.isIdle() && cluster.isReady()) {
             isRedundancyReduced = false;
+            redundancyRestorationCount++;
         }
         if (config.faults().contains(Fault.ROLLED_BACK_DISK) && !isStopped && drawChance(random, 0.3)) {
             takeSnapshot(drawElement(random, cluster.getServerIds()));
@@ -221,6 +223,7 @@ final class FaultInjector {
             case EMPTY_DISK,
                     ROLLED_BACK_DISK,
                     MOVED_SERVER,
+                    CLEAN_STOP,
                     FLIPPED_BIT,
                     LATENT_FLIPPED_BIT,
                     MISPLACED_FILE,
@@ -245,7 +248,7 @@ final class FaultInjector {
             case LONG_OUTAGE -> !processFaults.isRestarting(serverId);
             case REBOOT_BESIDE_DEAD_SERVER ->
                 serverIds.size() >= REPLICA_COUNT && !processFaults.isRestarting(serverId);
-            case PAUSE, DRAINING_SERVER -> cluster.getServer(serverId).isRunning();
+            case PAUSE, DRAINING_SERVER, CLEAN_STOP -> cluster.getServer(serverId).isRunning();
             case ROLLED_BACK_DISK -> snapshots.containsKey(serverId);
             case SHIFTED_MAJORITY ->
                 serverIds.size() >= REPLICA_COUNT
@@ -264,6 +267,7 @@ final class FaultInjector {
             case CRASH -> processFaults.stopServer(server, /* losesPower= */ false);
             case POWER_LOSS -> processFaults.stopServer(server, /* losesPower= */ true);
             case ROLLING_RESTART -> processFaults.drainServers(cluster.getServerIds());
+            case CLEAN_STOP -> stopCleanly(server);
             case CLUSTER_CRASH ->
                 cluster.getServerIds().forEach(id -> cluster.getServer(id).crash());
             case CLUSTER_POWER_LOSS ->
@@ -366,6 +370,41 @@ final class FaultInjector {
         List<Integer> otherIds =
                 cluster.getServerIds().stream().filter(id -> id != deadId).toList();
         injectIfAllowed(drawElement(random, REBOOT_FAULTS), drawElement(random, otherIds));
+    }
+
+    /** The server is the one with a damaged disk until the cluster is ready again, so its rollback stays within the limits. */
+    private void stopCleanly(SimulatedServer server) {
+        int serverId = server.getServerId();
+        int absentId = drawElement(random, cluster.getServerIds());
+        if (absentId != serverId && !processFaults.isRestarting(absentId)) {
+            processFaults.keepServerDown(absentId);
+        }
+        isRedundancyReduced = true;
+        int restorationCount = redundancyRestorationCount;
+        GraphCluster.Incarnation incarnation = cluster.getIncarnation(serverId);
+        incarnation.setDraining(true);
+        incarnation.stopCleanly(() -> {
+            SimulatedDisk.Snapshot stoppedDisk = server.getDisk().takeSnapshot();
+            if (drawChance(random, 0.7)) {
+                server.losePower();
+            }
+            processFaults.scheduleRestart(serverId);
+            majorityMonitor.updateOutages();
+            processFaults.scheduleRecovery(() -> processFaults.scheduleRecovery(() -> {
+                if (!isStopped && restorationCount == redundancyRestorationCount && cluster.getServerIds().contains(serverId)) {
+                    LOGGER.info("serverId={} returns to the disk of its clean stop", serverId);
+                    recoveryCauses.recordFault(Fault.ROLLED_BACK_DISK, cluster.getScheduler().getNanoTime());
+                    latentDamage.handleOldDisk(serverId);
+                    replaceDisk(server, () -> server.getDisk().restoreSnapshot(stoppedDisk));
+                    // The servers that have seen the later run give way to the one that has not.
+                    int otherId = drawElement(random, cluster.getServerIds());
+                    if (otherId != serverId && otherId != absentId && !processFaults.isRestarting(otherId)) {
+                        processFaults.keepServerDown(otherId);
+                        processFaults.releaseServer(absentId);
+                    }
+                }
+            }));
+        });
     }
 
     private void takeSnapshot(int serverId) {

@@ -133,7 +133,7 @@ final class GraphCluster {
         serverIds.add(serverId);
         Platform machine = server.start();
         Platform platform = machine.withNetwork(new DirectOnlyNetwork(machine.network(), () -> !hasIndirectRoutes));
-        var incarnation = new Incarnation(server, platform.loop());
+        var incarnation = new Incarnation(server, platform.loop(), getScheduler());
         Incarnation previous = incarnations.put(serverId, incarnation);
         if (previous != null) {
             previous.restartNanos = getScheduler().getNanoTime();
@@ -280,11 +280,13 @@ final class GraphCluster {
     static final class Incarnation {
         private final SimulatedServer server;
         private final EventLoop loop;
+        private final Scheduler scheduler;
         private @Nullable ProtocolServer protocol;
         private final boolean hadEmptyDisk;
         private long restartNanos = Long.MAX_VALUE;
 
-        private Incarnation(SimulatedServer server, EventLoop loop) {
+        private Incarnation(SimulatedServer server, EventLoop loop, Scheduler scheduler) {
+            this.scheduler = scheduler;
             this.server = server;
             this.loop = loop;
             hadEmptyDisk = server.getDisk().openRoot().listNames().isEmpty();
@@ -314,6 +316,16 @@ final class GraphCluster {
 
         void setDraining(boolean isDraining) {
             loop.execute(() -> Objects.requireNonNull(protocol).setDraining(isDraining));
+        }
+
+        /** Ends the process as the last step of a drain does, and keeps its marker. Then runs onStopped. */
+        void stopCleanly(Runnable onStopped) {
+            loop.execute(() -> Objects.requireNonNull(protocol).recordStop(() -> scheduler.schedule(0, () -> {
+                if (isRunning()) {
+                    server.crash();
+                    onStopped.run();
+                }
+            })));
         }
 
         void registerJob(OperationKind kind, OperationJob.Factory factory) {

@@ -134,6 +134,11 @@ final class ProcessFaults {
                 .schedule(drawMillis(random, 5_000, 15_000).toNanos(), () -> restartingIds.remove(deadId));
     }
 
+    /** Ends {@link #keepServerDown} early. */
+    void releaseServer(int serverId) {
+        restartingIds.remove(serverId);
+    }
+
     /** Stops the server now, or in the middle of one of its next disk tasks. */
     void stopServer(SimulatedServer server, boolean losesPower) {
         if (random.nextBoolean()) {

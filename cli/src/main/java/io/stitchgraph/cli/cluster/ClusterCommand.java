@@ -11,6 +11,8 @@ import picocli.CommandLine.Command;
             StartCommand.class,
             StopCommand.class,
             InitCommand.class,
+            PrintSecretsCommand.class,
+            BootstrapCommand.class,
             AddServerCommand.class,
             RemoveServerCommand.class,
             RenewCertificatesCommand.class,

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ final class Deployment {
     private static final String CA_KEY_FILE = "ca.key";
     private static final String CERTIFICATE_FILE = "server.pem";
     private static final String KEY_FILE = "server.key";
+
+    /** One line for each name that every certificate has besides its server's. */
+    private static final String SERVICE_NAMES_FILE = "service-names";
 
     private final ClusterDirectory directory;
 
@@ -56,7 +60,8 @@ final class Deployment {
     }
 
     /** Writes all files of a new cluster. Writes nothing if a setting is invalid or the directory has a cluster. */
-    void createCluster(List<ServerAddress> founders, int shardCount, @Nullable String dataRoot)
+    void createCluster(
+            List<ServerAddress> founders, int shardCount, @Nullable String dataRoot, List<String> serviceNames)
             throws IOException, GeneralSecurityException {
         Map<Role, String> tokens = new EnumMap<>(Role.class);
         Map<Role, List<String>> tokenHashes = new EnumMap<>(Role.class);
@@ -83,6 +88,7 @@ final class Deployment {
             for (Map.Entry<Role, String> token : tokens.entrySet()) {
                 writeSecret(getTokenFile(token.getKey()), token.getValue() + "\n");
             }
+            writeServiceNames(serviceNames);
             for (ServerConfig config : configs) {
                 writeServer(config);
             }
@@ -151,8 +157,11 @@ final class Deployment {
         directory.writeConfig(config);
     }
 
-    /** Issues a new key and certificate to each server of the directory, and returns their configurations. */
-    List<ServerConfig> renewCertificates() throws IOException, GeneralSecurityException {
+    /**
+     * Issues a new key and certificate to each server of the directory, and returns their configurations. serviceNames
+     * replaces the stored ones unless it is empty.
+     */
+    List<ServerConfig> renewCertificates(List<String> serviceNames) throws IOException, GeneralSecurityException {
         List<ServerConfig> configs = directory.readConfigs();
         if (!hasCaKey()) {
             throw new IOException(
@@ -166,6 +175,7 @@ final class Deployment {
                                             configs.getFirst().server().id())));
         }
         try (FileChannel _ = directory.acquireLock()) {
+            writeServiceNames(serviceNames);
             for (ServerConfig config : configs) {
                 writeCertificate(config);
             }
@@ -173,17 +183,35 @@ final class Deployment {
         return configs;
     }
 
+    private void writeServiceNames(List<String> serviceNames) throws IOException {
+        if (!serviceNames.isEmpty()) {
+            writeFile(directory.getPath().resolve(SERVICE_NAMES_FILE), String.join("\n", serviceNames) + "\n");
+        }
+    }
+
+    private List<String> readServiceNames() throws IOException {
+        Path file = directory.getPath().resolve(SERVICE_NAMES_FILE);
+        return Files.exists(file)
+                ? Files.readAllLines(file).stream()
+                        .filter(line -> !line.isBlank())
+                        .map(Host::parseServiceName)
+                        .toList()
+                : List.of();
+    }
+
     private void writeCertificate(ServerConfig config) throws IOException, GeneralSecurityException {
         ServerAddress server = config.server();
         var authority = new Credentials(
                 Files.readString(getCaFile()),
                 Files.readString(directory.getPath().resolve(CA_KEY_FILE)));
+        String host =
+                Endpoints.parseAddress(URI.create(server.url()).getAuthority()).getHostString();
         Credentials credentials = CertificateAuthority.load(authority)
                 .issueCertificate(
                         config.clusterId(),
                         server.id(),
-                        Endpoints.parseAddress(URI.create(server.url()).getAuthority())
-                                .getHostString());
+                        Stream.concat(Stream.of(host), readServiceNames().stream())
+                                .toArray(String[]::new));
         Path serverDirectory = directory.getServerDirectory(server.id());
         writeFile(serverDirectory.resolve(CERTIFICATE_FILE), credentials.certificatePem());
         writeSecret(serverDirectory.resolve(KEY_FILE), credentials.keyPem());

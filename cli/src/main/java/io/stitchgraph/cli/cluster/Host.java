@@ -29,6 +29,16 @@ record Host(String name, int firstPort, String zone) {
                 parts.length == 2 ? parts[1] : "default");
     }
 
+    /** Returns the DNS name or IP address in text, which has neither a port nor a zone. */
+    static String parseServiceName(String text) {
+        String name = text.strip().toLowerCase(Locale.ROOT);
+        if (!name.matches("[a-z0-9_-]+(\\.[a-z0-9_-]+)*") && !NetUtil.isValidIpV6Address(name)) {
+            throw new IllegalArgumentException(
+                    "service name '" + text + "' must be a DNS name or an IP address, without a scheme or a port");
+        }
+        return name;
+    }
+
     /** Returns the address of the server at index among the servers on this host. */
     ServerAddress createAddress(int serverId, int index) {
         int httpPort = firstPort + 2 * index;

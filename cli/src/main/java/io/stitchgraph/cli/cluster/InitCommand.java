@@ -28,6 +28,9 @@ import picocli.CommandLine.Spec;
 final class InitCommand implements Callable<Integer> {
     static final String DATA_DIRECTORY_HELP = "Keep each server's data in PATH/server-ID on its host."
             + " Default: 'data' beside the server's configuration.";
+    static final String SERVICE_NAME_HELP =
+            "A further DNS name or IP address for every server's certificate, such as that of"
+                    + " a load balancer or a Kubernetes Service. Repeat it for several.";
     private static final int MAX_SERVERS_PER_HOST = 256;
 
     @Spec
@@ -60,6 +63,9 @@ final class InitCommand implements Callable<Integer> {
     @Nullable
     String dataRoot;
 
+    @Option(names = "--service-name", paramLabel = "NAME", split = ",", description = SERVICE_NAME_HELP)
+    List<String> serviceNames = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
         List<ServerAddress> founders = listFounders();
@@ -67,7 +73,8 @@ final class InitCommand implements Callable<Integer> {
         deployment.createCluster(
                 founders,
                 Objects.requireNonNullElse(shardCount, PlacementPlanner.countShardServers(founders)),
-                dataRoot);
+                dataRoot,
+                serviceNames.stream().map(Host::parseServiceName).toList());
 
         PrintWriter output = spec.commandLine().getOut();
         output.println("Move each directory to its host, and start all servers:");

@@ -1,9 +1,12 @@
 package io.stitchgraph.cli.cluster;
 
 import io.stitchgraph.server.Server;
+import io.stitchgraph.server.ServerConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,12 +20,24 @@ public final class ServerCommand implements Callable<Integer> {
             description = "The server's config.json, from 'cluster init' or 'cluster add-server'.")
     Path configFile;
 
-    @Option(names = "--id", required = true, paramLabel = "ID", description = "The server's id.")
-    int serverId;
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "Refuse to start unless FILE is of the server with this id.")
+    @Nullable
+    Integer serverId;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Server.runServer(configFile, serverId);
+        // A recreated pod has its name and a new address. By default the JVM keeps addresses for 30 s and failures for
+        // 10 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+        Server.runServer(
+                configFile,
+                serverId != null
+                        ? serverId
+                        : ServerConfig.read(configFile).server().id());
         return 0;
     }
 }

@@ -1,5 +1,12 @@
 package io.stitchgraph.cli.cluster;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.security.cert.X509Certificate;
+import java.security.cert.CertificateFactory;
+import java.io.InputStream;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.JsonNode;
 import static io.stitchgraph.cli.cluster.Commands.runCommand;
 import static io.stitchgraph.cli.cluster.Commands.runFailingCommand;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +67,56 @@ class ClusterCommandsTest {
     }
 
     @Test
+    void keepsServiceNamesInRenewedAndAddedCertificates() throws Exception {
+        runCommand("cluster", "init", "--directory", path, "--service-name=Graph.fraud.svc,192.0.2.7", "a", "b", "c");
+        runCommand("cluster", "renew-certificates", "--directory", path);
+        new Deployment(new ClusterDirectory(path)).configureServer(Host.parseHost("d").createAddress(3, 0), null);
+        assertThat(readCertificateNames(0)).contains("a", "graph.fraud.svc", "192.0.2.7");
+        assertThat(readCertificateNames(3)).contains("d", "graph.fraud.svc", "192.0.2.7");
+
+        runCommand("cluster", "renew-certificates", "--directory", path, "--service-name=graph.example");
+        assertThat(readCertificateNames(3)).contains("d", "graph.example").doesNotContain("graph.fraud.svc");
+    }
+
+    @Test
+    void printsSecretsWithoutFoundingFilesOrAuthorityKey() throws IOException {
+        runCommand("cluster", "init", "--directory", path, listPodHosts(3));
+        JsonNode secrets = new ObjectMapper().readTree(runCommand("cluster", "print-secrets", "--directory", path)).get("items");
+        assertThat(secrets.findValuesAsText("name")).containsExactly("my-graph-servers", "my-graph-admin");
+        assertThat(secrets.findValuesAsText("namespace")).containsOnly("fraud");
+        assertThat(secrets.get(0).get("data").fieldNames())
+                .toIterable()
+                .hasSize(18)
+                .allMatch(name -> name.matches("my-graph-[0-2]\\.(json|ca\\.pem|(peer|http)\\.(pem|key))"));
+        assertThat(secrets.get(1).get("data").fieldNames()).toIterable().containsExactly("admin.token", "ca.pem", "url");
+    }
+
+    @Test
+    void refusesSecretsThatChartCannotUse() {
+        runCommand("cluster", "init", "--directory", path.resolve("hosts"), "a", "b", "c");
+        assertThat(runFailingCommand("cluster", "print-secrets", "--directory", path.resolve("hosts")))
+                .contains("RELEASE-ORDINAL.RELEASE-peers.NAMESPACE.svc");
+        runCommand("cluster", "init", "--directory", path.resolve("largest"), listPodHosts(50));
+        runCommand("cluster", "print-secrets", "--directory", path.resolve("largest"));
+        runCommand("cluster", "init", "--directory", path.resolve("oversized"), listPodHosts(70));
+        assertThat(runFailingCommand("cluster", "print-secrets", "--directory", path.resolve("oversized")))
+                .contains("a Secret holds at most 1048576");
+    }
+
+    private static String listPodHosts(int podCount) {
+        return IntStream.range(0, podCount)
+                .mapToObj(ordinal -> "my-graph-" + ordinal + ".my-graph-peers.fraud.svc")
+                .collect(Collectors.joining(","));
+    }
+
+    private List<Object> readCertificateNames(int serverId) throws Exception {
+        try (InputStream pem = Files.newInputStream(path.resolve("server-" + serverId + "/server.pem"))) {
+            var certificate = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+            return certificate.getSubjectAlternativeNames().stream().<Object>map(List::getLast).toList();
+        }
+    }
+
+    @Test
     void acceptsHostNameWithUnderscore() throws IOException {
         runCommand("cluster", "init", "--directory", path, "graph_db_1:9000");
         ServerConfig config = new ClusterDirectory(path).readConfigs().getFirst();
@@ -98,6 +155,13 @@ class ClusterCommandsTest {
     void refusesInvalidInputAndWritesNothing(String command, String argument, String expectedMessage) {
         assertThat(runFailingCommand("cluster", command, "--directory", path, argument))
                 .contains(expectedMessage);
+        assertThat(path).isEmptyDirectory();
+    }
+
+    @Test
+    void refusesUrlAsServiceName() {
+        assertThat(runFailingCommand("cluster", "init", "--directory", path, "--service-name=https://graph:7400", "a"))
+                .contains("without a scheme or a port");
         assertThat(path).isEmptyDirectory();
     }
 

@@ -1,5 +1,6 @@
 package io.stitchgraph.http.endpoint;
 
+import io.stitchgraph.protocol.api.Callback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -125,11 +126,18 @@ public final class OperatorEndpoints {
         json.writeArray(values.toArray(String[]::new), 0, values.size());
     }
 
-    /** The body is absent or an empty object. */
+    void bootstrapServer(Exchange exchange) {
+        changeReplicas(exchange, service::bootstrapServer, "foundedReplicaCount");
+    }
+
     void forceVerification(Exchange exchange) {
+        changeReplicas(exchange, callback -> callback.handleSuccess(service.forceVerification()), "verifiedReplicaCount");
+    }
+
+    /** The body is absent or an empty object. */
+    private static void changeReplicas(Exchange exchange, Consumer<Callback<Integer>> change, String countField) {
         Runnable call = () -> exchange.<Integer>callService(
-                callback -> callback.handleSuccess(service.forceVerification()),
-                count -> exchange.respondWithFields(1, json -> json.writeNumberField("verifiedReplicaCount", count)));
+                change, count -> exchange.respondWithFields(1, json -> json.writeNumberField(countField, count)));
         if (exchange.hasBody()) {
             exchange.parseBody(OperatorEndpoints::parseEmptyObject, _ -> call.run());
         } else {

@@ -60,6 +60,9 @@ public interface GraphService {
     /** Returns whether each of at most 1,000 keys is banned. It answers during a restore, and shows no component. */
     void readRestoreBans(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<List<Boolean>> callback);
 
+    /** Makes this server's empty replicas found their groups, unless they know of an election. The result is their count. */
+    void bootstrapServer(Callback<Integer> callback);
+
     /** The operator's override: this server's unverified replicas trust their disk. Returns their count. */
     int forceVerification();
 }

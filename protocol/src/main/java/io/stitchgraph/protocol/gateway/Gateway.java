@@ -79,6 +79,8 @@ public final class Gateway implements GraphService {
     public interface Administration {
         ServerStatus getStatus();
 
+        void bootstrapServer(Callback<Integer> callback);
+
         int forceVerification();
     }
 
@@ -318,6 +320,11 @@ public final class Gateway implements GraphService {
                 MIN_LISTING_COST,
                 MAX_LISTING_COST,
                 timeoutMillis);
+    }
+
+    @Override
+    public void bootstrapServer(Callback<Integer> callback) {
+        administration.bootstrapServer(callback);
     }
 
     @Override

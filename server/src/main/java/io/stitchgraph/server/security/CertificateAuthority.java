@@ -23,6 +23,8 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -106,21 +108,19 @@ public final class CertificateAuthority {
         return encodeCredentials(certificate, privateKey);
     }
 
-    /** Issues a certificate that names the server for its peers and host (a DNS name or IP address) for its clients. */
-    public Credentials issueCertificate(String clusterId, int serverId, String host)
+    /** Issues a certificate that names the server for its peers and hosts (DNS names or IP addresses) for its clients. */
+    public Credentials issueCertificate(String clusterId, int serverId, String... hosts)
             throws IOException, GeneralSecurityException {
-        return issueCertificate(PeerTls.getCertificateName(clusterId, serverId), host, generateKeys(), VALIDITY);
+        return issueCertificate(
+                PeerTls.getCertificateName(clusterId, serverId), List.of(hosts), generateKeys(), VALIDITY);
     }
 
     /** Issues a certificate for keys that expires after validity. */
-    public Credentials issueCertificate(String peerName, String host, KeyPair keys, Duration validity)
+    public Credentials issueCertificate(String peerName, List<String> hosts, KeyPair keys, Duration validity)
             throws IOException, GeneralSecurityException {
-        String bareHost = host.replace("[", "").replace("]", "");
-        boolean isIpAddress = NetUtil.isValidIpV4Address(bareHost) || NetUtil.isValidIpV6Address(bareHost);
-        GeneralName[] names = {
-            new GeneralName(GeneralName.dNSName, peerName),
-            new GeneralName(isIpAddress ? GeneralName.iPAddress : GeneralName.dNSName, bareHost)
-        };
+        GeneralName[] names = Stream.concat(Stream.of(peerName), hosts.stream())
+                .map(CertificateAuthority::createAlternativeName)
+                .toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder builder = startCertificate(
                         certificate.getSubject(), new X500Name("CN=" + peerName), keys.getPublic(), validity)
@@ -134,6 +134,12 @@ public final class CertificateAuthority {
                         new JcaX509ExtensionUtils()
                                 .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
         return encodeCredentials(signCertificate(builder, privateKey), keys.getPrivate());
+    }
+
+    private static GeneralName createAlternativeName(String host) {
+        String bareHost = host.replace("[", "").replace("]", "");
+        boolean isIpAddress = NetUtil.isValidIpV4Address(bareHost) || NetUtil.isValidIpV6Address(bareHost);
+        return new GeneralName(isIpAddress ? GeneralName.iPAddress : GeneralName.dNSName, bareHost);
     }
 
     private static KeyPair generateKeys() throws GeneralSecurityException {
