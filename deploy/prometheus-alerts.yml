@@ -120,6 +120,20 @@ groups:
         annotations:
           summary: "A file system call on {{ $labels.instance }} does not return."
 
+      - alert: StitchgraphDiskSlow
+        expr: stitchgraph_disk_slow > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The log of {{ $labels.instance }} syncs far slower than the others', so its groups have no fast spare replica."
+
+      - alert: StitchgraphZoneSlow
+        expr: sum by (job) (stitchgraph_zone_slow) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} servers are in a zone with slow links to the other zones; 'stitchgraph status' names them."
+
       - alert: StitchgraphWritesRefused
         expr: max by (job) (stitchgraph_writes_refused) > 0
         for: 30s

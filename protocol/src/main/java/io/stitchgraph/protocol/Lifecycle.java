@@ -1,5 +1,8 @@
 package io.stitchgraph.protocol;
 
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationKind;
+import io.stitchgraph.protocol.message.SpeedVerdict;
 import io.stitchgraph.protocol.api.HandoverState;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.ClusterView;
@@ -24,24 +27,47 @@ record Lifecycle(ServerContext context, LocalReplicas replicas) {
                 && view.getPlacement().servers().stream().anyMatch(server -> server.id() == context.serverId());
     }
 
-    /** Returns why stopping this server now would stop a group or its writes, or null. exhaustionIds lack room. */
+    /**
+     * Returns why stopping this server now would stop a group, slow down its writes or restart a load, or null.
+     *
+     * @param exhaustionIds the servers that lack disk space or memory
+     * @param slowServers the cause for each slow server, by id
+     */
     @Nullable
-    String findRestartBlocker(List<Integer> exhaustionIds) {
+    String findRestartBlocker(List<Integer> exhaustionIds, Map<Integer, SpeedVerdict.Cause> slowServers) {
+        String slownessBlocker = null;
         for (Map.Entry<Integer, Replica> entry : getReplicas().entrySet()) {
             List<Integer> voterIds = entry.getValue().getVoters();
             List<Integer> peerIds = listAblePeers(entry.getValue()).stream()
                     .filter(id ->
                             !exhaustionIds.contains(id) && entry.getValue().isPeerIntact(id))
                     .toList();
-            if (voterIds.contains(context.serverId()) && peerIds.size() <= voterIds.size() / 2) {
+            if (!voterIds.contains(context.serverId())) {
+                continue;
+            }
+            String groupName = entry.getKey() == Placement.ROOT ? "the root group" : "shard " + entry.getKey();
+            if (peerIds.size() <= voterIds.size() / 2) {
                 return "%s would lose its majority: of its voters %s, the others that are ready, intact and have room are %s"
-                        .formatted(
-                                entry.getKey() == Placement.ROOT ? "the root group" : "shard " + entry.getKey(),
-                                voterIds,
-                                peerIds);
+                        .formatted(groupName, voterIds, peerIds);
+            }
+            // Without a fast majority the writes are slow already, and the restart may be part of the remedy.
+            List<Integer> slowIds = peerIds.stream().filter(slowServers::containsKey).toList();
+            if (!slowServers.containsKey(context.serverId()) && peerIds.size() - slowIds.size() == voterIds.size() / 2) {
+                slownessBlocker = "every write of %s would wait for server %d, which is slow with cause=%s"
+                        .formatted(groupName, slowIds.getFirst(), slowServers.get(slowIds.getFirst()));
             }
         }
-        return null;
+        return slownessBlocker != null ? slownessBlocker : describeRunningLoad();
+    }
+
+    /** A restart with more memory may be the remedy for exhausted memory, so a load does not block it. */
+    private @Nullable String describeRunningLoad() {
+        return context.view().getOperations().records().stream()
+                .filter(record -> record.getKind() == OperationKind.LOAD && record.state() == OperationRecord.State.RUNNING)
+                .filter(_ -> context.view().getExhaustion() == null)
+                .map(record -> "the bulk load with operationId=%s is being labeled, and a restart would begin that again".formatted(record.formatPublicId()))
+                .findFirst()
+                .orElse(null);
     }
 
     HandoverState getHandoverState() {

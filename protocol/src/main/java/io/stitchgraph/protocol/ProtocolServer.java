@@ -173,6 +173,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         monitor.setReplacementDelay(delay);
     }
 
+    /** Sets the zones that are far from the others by design, and so count as no fault. */
+    public void setDistantZones(Set<String> zones) {
+        monitor.getSpeedMonitor().setDistantZones(zones);
+    }
+
     /** Returns the progress since {@link #setDraining}. */
     public HandoverState getHandoverState() {
         return new Lifecycle(context, replicas).getHandoverState();

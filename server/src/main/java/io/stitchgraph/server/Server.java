@@ -1,5 +1,6 @@
 package io.stitchgraph.server;
 
+import java.util.Set;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import io.stitchgraph.http.HttpServer;
@@ -143,6 +144,7 @@ public final class Server {
         protocol.setWarmingUp(true);
         protocol.setAccessDigest(
                 () -> AccessSettings.create(access, config.placeholderIds()).computeDigest());
+        protocol.setDistantZones(Set.copyOf(List.of(System.getProperty("stitchgraph.distantZones", "").split(","))));
         Long replaceAfterSeconds = Long.getLong("stitchgraph.replaceAfterSeconds");
         if (replaceAfterSeconds != null) {
             protocol.setReplacementDelay(Duration.ofSeconds(replaceAfterSeconds));

@@ -318,6 +318,10 @@ final class GraphCluster {
             loop.execute(() -> Objects.requireNonNull(protocol).setDraining(isDraining));
         }
 
+        void setDistantZones(Set<String> zones) {
+            loop.execute(() -> Objects.requireNonNull(protocol).setDistantZones(zones));
+        }
+
         /** Ends the process as the last step of a drain does, and keeps its marker. Then runs onStopped. */
         void stopCleanly(Runnable onStopped) {
             loop.execute(() -> Objects.requireNonNull(protocol).recordStop(() -> scheduler.schedule(0, () -> {

@@ -1,5 +1,9 @@
 package io.stitchgraph.simulation;
 
+import io.stitchgraph.protocol.api.ServerStatus;
+import java.util.function.Predicate;
+import java.util.Set;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Work leaves a slow or draining server, whatever its role. All times are virtual. */
+/** Work leaves a slow or draining server, whatever its role, and a slow zone or disk. All times are virtual. */
 final class AvoidedServerTest {
     private static final Duration ADDED_DELAY = Duration.ofMillis(20);
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(5);
@@ -123,19 +127,105 @@ final class AvoidedServerTest {
     }
 
     @Test
-    void keepsLeadersAmongEquallySlowServersAndBesideADistantZone() {
+    void keepsLeadersAmongEquallySlowServersInEvenlyDistantZones() {
         startCluster(Role.SHARD_LEADER);
         long electionCount = script.getCounter("elections");
         for (int serverId : script.cluster.getServerIds()) {
             script.cluster.getNetwork().setServerDelay(serverId, Duration.ofMillis(1));
             for (int receiverId : script.cluster.getServerIds()) {
-                if ((serverId % 3 == 0) != (receiverId % 3 == 0)) {
+                if (serverId % 3 != receiverId % 3) {
                     script.cluster.getNetwork().setLinkDelay(serverId, receiverId, Duration.ofMillis(10));
                 }
             }
         }
         runLoad(20_000, -1);
         assertThat(listSlowIds()).isEmpty();
+        assertThat(script.getCounter("elections")).isEqualTo(electionCount);
+    }
+
+    /** The zone has the root's leader. Its links get 15 ms more in each direction. */
+    @ParameterizedTest
+    @CsvSource({"3,25", "5,25", "6,25", "9,25", "10,25", "9,4", "30,25"})
+    void slowZoneCostsOtherZonesUnderThreeSecondsOfTraffic(int serverCount, int relayThreshold) {
+        script = new ScriptedCluster(1, serverCount, serverCount, relayThreshold, 1 << 12);
+        List<Integer> zoneIds = listZoneIds(script.getLeaderId(ROOT));
+        long normalNanos = runLoad(3000, zoneIds).getLast();
+
+        setZoneDelay(zoneIds, Duration.ofMillis(15));
+        long lateNanos = normalNanos + Duration.ofMillis(10).toNanos();
+        long lateCount = runLoad(3000, zoneIds).stream().filter(nanos -> nanos > lateNanos).count();
+        System.out.printf("serverCount=%d relayThreshold=%d lateTrafficMillis=%d%n", serverCount, relayThreshold, lateCount * REQUEST_INTERVAL.toMillis());
+        assertThat(lateCount).isPositive();
+        long electionCount = script.getCounter("elections");
+        assertThat(runLoad(15_000, zoneIds).getLast()).isLessThan(lateNanos);
+        assertThat(script.getCounter("elections")).isEqualTo(electionCount);
+        assertThat(listSlowIds()).isEqualTo(zoneIds);
+        assertThat(listIdsWithGauge("zone_slow")).isEqualTo(zoneIds);
+        assertThat(listRestartableIds()).isEqualTo(zoneIds);
+
+        setZoneDelay(zoneIds, Duration.ZERO);
+        runLoad(3000, zoneIds);
+        assertThat(listSlowIds()).isEmpty();
+        assertThat(listRestartableIds()).hasSize(serverCount);
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void avoidsDeclaredDistantZoneWithoutReportingFault() {
+        startCluster(Role.SHARD_LEADER);
+        script.cluster.getServerIds().forEach(id -> script.cluster.getIncarnation(id).setDistantZones(Set.of("zone-0")));
+        setZoneDelay(listZoneIds(0), Duration.ofMillis(10));
+        runLoad(4000, -1);
+        long electionCount = script.getCounter("elections");
+        runLoad(20_000, -1);
+        assertThat(script.getCounter("elections")).isEqualTo(electionCount);
+        assertThat(listSlowIds()).containsExactly(0, 3, 6);
+        assertThat(listIdsWithGauge("zone_slow")).isEmpty();
+        assertThat(listRestartableIds()).hasSize(9);
+    }
+
+    @Test
+    void blocksRestartsBesideSlowDiskUntilItRecovers() {
+        int slowId = startCluster(Role.ONE_OF_THREE);
+        runLoad(3000, slowId);
+        script.getServer(slowId).getDisk().setLatencyFactor(300);
+        runLoad(5000, slowId);
+        assertThat(listIdsWithGauge("disk_slow")).containsExactly(slowId);
+        assertThat(script.getLeaderId(ROOT)).isNotEqualTo(slowId);
+        assertThat(listRestartableIds()).containsExactly(slowId);
+        assertThat(script.cluster.findStatus((slowId + 1) % 3).orElseThrow().restartBlocker())
+                .contains("server " + slowId, "DISK");
+
+        script.getServer(slowId).getDisk().clearFaults();
+        runLoad(3000, slowId);
+        assertThat(listSlowIds()).as("the hold time has not passed").containsExactly(slowId);
+        assertThat(listIdsWithGauge("disk_slow")).isEmpty();
+        assertThat(listRestartableIds()).hasSize(3);
+        script.recoverAndAudit();
+    }
+
+    /** Only one of the two servers can be avoided. */
+    @Test
+    void reportsSlowDiskBeyondLimitOfAvoidedServers() {
+        script = new ScriptedCluster(1, 5, 5, 25, 1 << 12);
+        List.of(0, 1).forEach(id -> script.getServer(id).getDisk().setLatencyFactor(100));
+        runLoad(6000, -1);
+        assertThat(listSlowIds()).hasSize(1);
+        assertThat(listIdsWithGauge("disk_slow")).containsExactly(0, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,30", "3,300", "9,30", "9,300"})
+    void keepsLeadersWhileAllDisksAreSlow(int serverCount, int latencyFactor) {
+        script = new ScriptedCluster(1, serverCount, serverCount, 25, 1 << 16);
+        long electionCount = script.getCounter("elections");
+        script.cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().setLatencyFactor(latencyFactor));
+        for (int index = 0; index < 1200; index++) {
+            script.sendEdge(index % serverCount, "account:" + index, "card:" + index);
+            script.runFor(Duration.ofMillis(50));
+            assertThat(listSlowIds()).isEmpty();
+            assertThat(listRestartableIds()).hasSize(serverCount);
+        }
         assertThat(script.getCounter("elections")).isEqualTo(electionCount);
     }
 
@@ -177,11 +267,33 @@ final class AvoidedServerTest {
         script.cluster.getServerIds().forEach(id -> script.cluster.getNetwork().setLinkDelay(serverId, id, delay));
     }
 
+    private List<Integer> listZoneIds(int memberId) {
+        return script.cluster.getServerIds().stream().filter(id -> id % 3 == memberId % 3).toList();
+    }
+
+    private void setZoneDelay(List<Integer> zoneIds, Duration delay) {
+        for (int serverId : zoneIds) {
+            script.cluster.getServerIds().stream().filter(id -> !zoneIds.contains(id)).forEach(id -> {
+                script.cluster.getNetwork().setLinkDelay(serverId, id, delay);
+                script.cluster.getNetwork().setLinkDelay(id, serverId, delay);
+            });
+        }
+    }
+
     private List<Integer> listSlowIds() {
-        return script.cluster.getStatuses().stream()
-                .filter(status -> status.gauges().get("slow") == 1)
-                .map(status -> status.serverId())
-                .toList();
+        return listIdsWithGauge("slow");
+    }
+
+    private List<Integer> listIdsWithGauge(String gauge) {
+        return listServerIds(status -> status.gauges().get(gauge) == 1);
+    }
+
+    private List<Integer> listRestartableIds() {
+        return listServerIds(status -> status.restartBlocker() == null);
+    }
+
+    private List<Integer> listServerIds(Predicate<ServerStatus> condition) {
+        return script.cluster.getStatuses().stream().filter(condition).map(ServerStatus::serverId).toList();
     }
 
     /** Each replica of shard 1 reads a key of shard 0, which other servers host, 100 times a second. */
@@ -193,10 +305,14 @@ final class AvoidedServerTest {
         }
     }
 
-    /** Sends writes and fresh reads to all servers but excludedId, and returns their sorted latencies. All must succeed. */
     private List<Long> runLoad(long durationMillis, int excludedId) {
+        return runLoad(durationMillis, List.of(excludedId));
+    }
+
+    /** Sends writes and fresh reads to all servers but excludedIds, and returns their sorted latencies. All must succeed. */
+    private List<Long> runLoad(long durationMillis, List<Integer> excludedIds) {
         List<Integer> gatewayIds = new ArrayList<>(script.cluster.getServerIds());
-        gatewayIds.remove(Integer.valueOf(excludedId));
+        gatewayIds.removeAll(excludedIds);
         List<Call<?>> calls = IntStream.range(0, (int) (durationMillis / REQUEST_INTERVAL.toMillis()))
                 .<Call<?>>mapToObj(index -> {
                     int gatewayId = gatewayIds.get(random.nextInt(gatewayIds.size()));

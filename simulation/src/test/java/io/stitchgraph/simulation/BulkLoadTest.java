@@ -188,6 +188,19 @@ class BulkLoadTest {
     }
 
     @Test
+    void blocksRestartsOnlyWhileLoadIsLabeled() {
+        BulkLoader loader = startLoadAndWaitForLabeling();
+        assertThat(scripted.cluster.getStatuses())
+                .allSatisfy(status -> assertThat(status.restartBlocker()).contains("is being labeled"));
+        scripted.cluster.waitUntil(
+                "every server is restartable",
+                LOAD_TIMEOUT,
+                () -> scripted.cluster.getStatuses().stream().allMatch(status -> status.restartBlocker() == null));
+        scripted.runFor(Duration.ofSeconds(1));
+        assertThat(loader.findStatus().orElseThrow().record().state()).isEqualTo(OperationRecord.State.DONE);
+    }
+
+    @Test
     void keepsAttemptDuringShortStall() {
         BulkLoader loader = startLoadAndWaitForLabeling();
         scripted.getServer(1).getDisk().setLatencyFactor(10_000_000);

@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class ClusterHealth {
     enum Level {
         HEALTHY,
-        /** Every group has a leader, but a server is down, silent, stalled, not ready or configured differently, or is full. */
+        /** Every group has a leader, but a server is down, silent, stalled, slow, not ready or configured differently, or is full. */
         DEGRADED,
         /** A group has no running leader or is suspended, or a restore is incomplete, so requests are refused. */
         UNAVAILABLE
     }
+
+    private static final List<String> FAULT_GAUGES = List.of("disk_stalled", "zone_slow", "disk_slow");
 
     private record Leader(int serverId, long term) {}
 
@@ -29,7 +31,7 @@ final class ClusterHealth {
     private final Map<Integer, ClusterStatus> statuses;
     private final Set<Integer> refusingIds;
     private final Set<Integer> downServerIds = new HashSet<>();
-    private final Set<Integer> stalledServerIds = new HashSet<>();
+    private final Map<Integer, String> faultsByServerId = new HashMap<>();
     private final Map<Integer, Leader> leadersByGroupId = new HashMap<>();
 
     ClusterHealth(ClusterStatus firstView, Map<Integer, ClusterStatus> statuses) {
@@ -55,9 +57,10 @@ final class ClusterHealth {
                     downServerIds.add(id);
                 }
             });
-            if (status.getGauge("disk_stalled") > 0) {
-                stalledServerIds.add(serverId);
-            }
+            FAULT_GAUGES.stream()
+                    .filter(gauge -> status.getGauge(gauge) > 0)
+                    .findFirst()
+                    .ifPresent(gauge -> faultsByServerId.put(serverId, gauge.replace('_', ' ')));
             for (LocalReplica replica : status.replicas()) {
                 if (replica.leader()) {
                     leadersByGroupId.merge(
@@ -87,12 +90,13 @@ final class ClusterHealth {
 
     boolean isServerReady(int serverId) {
         ClusterStatus status = statuses.get(serverId);
-        return status != null && status.ready() && !isServerDown(serverId) && !isDiskStalled(serverId);
+        return status != null && status.ready() && !isServerDown(serverId) && findFault(serverId) == null;
     }
 
-    /** Such a server reports itself as ready, because its gateway needs no disk. */
-    boolean isDiskStalled(int serverId) {
-        return stalledServerIds.contains(serverId);
+    /** Returns a fault such as "disk stalled", or null. Such a server reports itself as ready, because it still answers. */
+    @Nullable
+    String findFault(int serverId) {
+        return faultsByServerId.get(serverId);
     }
 
     /** A server that answers this command is down too if the rest of the cluster does not hear from it. */

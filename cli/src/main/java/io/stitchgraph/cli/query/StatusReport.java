@@ -141,7 +141,7 @@ final class StatusReport {
                 id,
                 server.url(),
                 server.zone(),
-                isDown ? "down" : health.isDiskStalled(server.id()) ? "disk stalled" : readiness,
+                isDown ? "down" : Objects.requireNonNullElse(health.findFault(server.id()), readiness),
                 Integer.toString(status.replicas().size()),
                 Long.toString(
                         status.replicas().stream().filter(LocalReplica::leader).count()),

@@ -56,6 +56,8 @@ class AlertRulesIT {
             createCase("MemoryLow", "stitchgraph_memory_limit_percent{", "75x60 85x60"),
             createCase("LabelIndexNearLimit", "stitchgraph_label_index_limit_percent{", "55x60 65x60"),
             createCase("DiskStalled", "stitchgraph_disk_stalled{", "0x60 1x60"),
+            createCase("DiskSlow", "stitchgraph_disk_slow{", "0x60 1x60"),
+            createCase("ZoneSlow", "stitchgraph_zone_slow{", "0x60 1x60"),
             createCase("WritesRefused", "stitchgraph_writes_refused{", "0x60 1x60"),
             createCase("AccessSettingsDiffer", "stitchgraph_access_settings_differ{", "0x60 1x60"),
             createCase("RestoreIncomplete", "stitchgraph_restore_in_progress{", "0x60 1x60"),

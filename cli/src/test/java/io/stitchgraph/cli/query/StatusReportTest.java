@@ -1,5 +1,7 @@
 package io.stitchgraph.cli.query;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.client.ClusterStatus;
@@ -36,7 +38,7 @@ class StatusReportTest {
                         new LocalReplica(serverId, true, 1, 42, null),
                         new LocalReplica(ClusterStatus.ROOT_GROUP_ID, serverId == 0, 1, 42, waitReason)),
                 new ClusterStatus.Graph(2_000, 12, List.of(new ClusterStatus.LargeComponent("c1", 500, 3))),
-                "stalled".equals(waitReason) ? "{\"gauges\":{\"disk_stalled\":1}}" : "{}",
+                String.valueOf(waitReason).matches("\\w+_\\w+") ? "{\"gauges\":{\"" + waitReason + "\":1}}" : "{}",
                 "0.4.0",
                 0,
                 Map.of(1, "cut off".equals(waitReason) ? ServerState.DOWN : ServerState.UP),
@@ -98,10 +100,11 @@ class StatusReportTest {
                 .isNull();
     }
 
-    @Test
-    void namesReadyServerWithStalledDisk() {
-        assertThat(formatReport(createHealth(SERVER_COUNT, "stalled"), false))
-                .contains("Health DEGRADED", "1 http://host-1 zone disk stalled 2 1 42");
+    @ParameterizedTest
+    @CsvSource({"disk_stalled,disk stalled", "disk_slow,disk slow", "zone_slow,zone slow"})
+    void namesReadyServerWithFault(String gauge, String expectedState) {
+        assertThat(formatReport(createHealth(SERVER_COUNT, gauge), false))
+                .contains("Health DEGRADED", "1 http://host-1 zone " + expectedState + " 2 1 42");
     }
 
     @Test

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ready true if every replica on this server has caught up and may vote, and the server is neither warming up,
  *     draining nor being removed
- * @param restartBlocker why stopping this server now would stop a group, or null
+ * @param restartBlocker why stopping this server now would stop a group, slow down its writes or restart a load, or null
  * @param version the newest version that this server has heard of
  * @param oldestVersion the oldest version that can be read
  * @param serverStates the state of each of servers, by id

@@ -26,6 +26,7 @@ public record ExcludedServers(long revision, List<Integer> unreadyIds, List<Spee
         return verdicts.stream()
                 .filter(verdict -> verdict.state() == SpeedVerdict.State.SLOW)
                 .map(SpeedVerdict::serverId)
+                .distinct()
                 .toList();
     }
 

@@ -15,8 +15,6 @@ public sealed interface MonitorMessage extends Message {
     /** A server is down after this much silence. */
     long DOWN_MILLIS = 3000;
 
-    long UNKNOWN_ROUND_TRIP = 0;
-
     /**
      * One server's state.
      *
@@ -37,7 +35,7 @@ public sealed interface MonitorMessage extends Message {
             boolean isDiskStalled,
             boolean isDiverged,
             boolean isIdle,
-            long roundTripMicros,
+            Latencies latencies,
             boolean hasChecks,
             long accessDigest,
             List<GroupVoters> movingGroups,
@@ -52,7 +50,7 @@ public sealed interface MonitorMessage extends Message {
                     reader.readBoolean(),
                     reader.readBoolean(),
                     reader.readBoolean(),
-                    reader.readVarint(),
+                    Latencies.decode(reader),
                     reader.readBoolean(),
                     reader.readLong(),
                     reader.readList(GroupVoters::decode),
@@ -68,9 +66,9 @@ public sealed interface MonitorMessage extends Message {
             writer.writeBoolean(isReady)
                     .writeBoolean(isDiskStalled)
                     .writeBoolean(isDiverged)
-                    .writeBoolean(isIdle)
-                    .writeVarint(roundTripMicros)
-                    .writeBoolean(hasChecks)
+                    .writeBoolean(isIdle);
+            latencies.encode(writer);
+            writer.writeBoolean(hasChecks)
                     .writeLong(accessDigest)
                     .writeList(movingGroups, GroupVoters::encode);
             MessageCodec.encodeIds(unverifiedGroupIds, writer);

@@ -1,7 +1,7 @@
 package io.stitchgraph.protocol.monitor;
 
+import io.stitchgraph.protocol.message.Latencies;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
-import static io.stitchgraph.protocol.message.MonitorMessage.UNKNOWN_ROUND_TRIP;
 
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -63,7 +63,7 @@ final class RoundTripProber {
             return;
         }
         long roundTripNanos = context.getNanoTime() - probe.sentNanos();
-        // The probes of FetchLimiter and of an earlier process of this server are no samples.
+        // The probes of ZoneProber, of FetchLimiter and of an earlier process of this server are no samples.
         if (roundTripNanos < WINDOW_NANOS
                 && sendDelays.stream().anyMatch(delay -> delay.sentNanos() == probe.sentNanos())) {
             samples.addLast(new Sample(senderId, probe.sentNanos(), roundTripNanos));
@@ -89,7 +89,7 @@ final class RoundTripProber {
                 .sorted()
                 .toArray();
         if (meanNanos.length < 2) {
-            return UNKNOWN_ROUND_TRIP;
+            return Latencies.UNKNOWN;
         }
         int fasterCount = Math.ceilDiv(meanNanos.length, 2);
         long delayNanos = (long) sendDelays.stream()

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.monitor;
 
+import io.stitchgraph.protocol.message.Latencies;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import static io.stitchgraph.protocol.message.MonitorMessage.DOWN_MILLIS;
 import static io.stitchgraph.protocol.monitor.ServerTable.OVERDUE_MILLIS;
@@ -67,7 +68,7 @@ public final class ServerMonitor {
     private final Collection<ShardReplica> shards;
     private final ServerReplacer replacer;
     private final ServerTable table = new ServerTable();
-    private final RoundTripProber prober;
+    private final SpeedMonitor speedMonitor;
     private final DiskMeter diskMeter;
     /** When each server last sent its reports here. */
     private final Map<Integer, Long> reporterNanos = new TreeMap<>();
@@ -76,7 +77,6 @@ public final class ServerMonitor {
     private List<Integer> upstreamIds = List.of();
     private boolean isReportUrgent;
     private boolean wasReady = true;
-    private long roundTripMicros = MonitorMessage.UNKNOWN_ROUND_TRIP;
     private ExcludedServers excludedServers = ExcludedServers.NONE;
     private long reportNanos;
     private long lastStallNanos;
@@ -106,7 +106,7 @@ public final class ServerMonitor {
         reportNanos = context.getNanoTime();
         contactNanos = reportNanos;
         unsuspendedNanos = reportNanos;
-        prober = new RoundTripProber(context);
+        speedMonitor = new SpeedMonitor(context);
         diskMeter = new DiskMeter(context);
         rootLink.setRenewalListener(this::sendReports);
         context.view().addExclusionListener(this::handleExclusionChange);
@@ -115,7 +115,7 @@ public final class ServerMonitor {
     public void handleMessage(int senderId, MonitorMessage message) {
         long nowNanos = context.getNanoTime();
         switch (message) {
-            case MonitorMessage.Probe probe -> prober.handleProbe(senderId, probe);
+            case MonitorMessage.Probe probe -> speedMonitor.handleProbe(senderId, probe);
             case Reports(List<AgedReport> reports) -> {
                 contactNanos = nowNanos;
                 reporterNanos.put(senderId, nowNanos);
@@ -153,6 +153,10 @@ public final class ServerMonitor {
         replacer.setDelayMillis(delay.toMillis());
     }
 
+    public SpeedMonitor getSpeedMonitor() {
+        return speedMonitor;
+    }
+
     public void setAccessDigest(LongSupplier accessDigest) {
         this.accessDigest = accessDigest;
     }
@@ -181,9 +185,8 @@ public final class ServerMonitor {
         diskMeter.addGauges(gauges);
         new CapacityMeter(context, shards, rootReplica.get()).addGauges(gauges);
         gauges.put("avoided_servers", (long) context.view().getAvoidedIds().size());
-        gauges.put("slow", excludedServers.listSlowIds().contains(context.serverId()) ? 1L : 0L);
         gauges.put("disk_stalled", context.view().getDiskHealth().isStalled() ? 1L : 0L);
-        gauges.put("peer_round_trip_microseconds", roundTripMicros);
+        speedMonitor.addGauges(gauges);
         ClusterHealth current = findSummary();
         List<Integer> differingIds = current == null ? List.of() : current.differingIds();
         gauges.put("differing_servers", (long) differingIds.size());
@@ -228,7 +231,7 @@ public final class ServerMonitor {
             root.transferLeadership(successorIds.stream()
                     .sorted(Comparator.comparingLong(id -> {
                         Report report = reports.get(id);
-                        return report == null ? Long.MAX_VALUE : report.roundTripMicros();
+                        return report == null ? Long.MAX_VALUE : report.latencies().roundTripMicros();
                     }))
                     .toList());
         }
@@ -244,8 +247,7 @@ public final class ServerMonitor {
         upstreamIds = newUpstreamIds;
         updateDiskHealth();
         // Among many servers that share a host, a round trip shows the load of the moment, and frames are costly.
-        prober.setEnabled(excludedServers.isProbing() && context.getTimeouts().batchNanos() == 0);
-        roundTripMicros = prober.computeRoundTripMicros();
+        Latencies latencies = speedMonitor.measureLatencies(excludedServers.isProbing() && context.getTimeouts().batchNanos() == 0);
         RootReplica root = rootReplica.get();
         Capacity capacity = new CapacityMeter(context, shards, root).getCapacity();
         context.platform().cacheBudget().setSpareBytes(capacity.spareMemoryBytes());
@@ -263,7 +265,7 @@ public final class ServerMonitor {
                 context.view().getDiskHealth().isStalled(),
                 context.view().getDivergence() != null,
                 rootLink.isIdle(),
-                roundTripMicros,
+                latencies,
                 checkCount - reportedCheckCount >= MIN_REPORTED_CHECK_COUNT,
                 accessDigest.getAsLong(),
                 listMovingGroups(replicas),
@@ -346,15 +348,7 @@ public final class ServerMonitor {
     private void updateExcludedServers(@Nullable ClusterHealth current) {
         ExcludedServers previous = excludedServers;
         excludedServers = current == null ? ExcludedServers.NONE : current.excludedServers();
-        boolean isSlow = excludedServers.listSlowIds().contains(context.serverId());
-        if (isSlow != previous.listSlowIds().contains(context.serverId())) {
-            LOGGER.info(
-                    "This server is {}: its round trip to its peers is {}",
-                    isSlow ? "avoided as slow" : "no longer avoided as slow",
-                    roundTripMicros == MonitorMessage.UNKNOWN_ROUND_TRIP
-                            ? "unknown"
-                            : roundTripMicros + " microseconds");
-        }
+        speedMonitor.setVerdicts(excludedServers.verdicts());
         long nowNanos = context.getNanoTime();
         reporterNanos.values().removeIf(heardNanos -> nowNanos - heardNanos > OVERDUE_MILLIS * MILLISECOND);
         if (current != null && excludedServers.revision() > previous.revision()) {

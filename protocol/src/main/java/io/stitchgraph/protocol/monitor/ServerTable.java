@@ -5,7 +5,7 @@ import static io.stitchgraph.protocol.message.MonitorMessage.DOWN_MILLIS;
 
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.ExcludedServers;
-import io.stitchgraph.protocol.message.MonitorMessage;
+import io.stitchgraph.protocol.message.Latencies;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
 import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
 import io.stitchgraph.protocol.message.MonitorMessage.MissedHeartbeat;
@@ -143,7 +143,7 @@ final class ServerTable {
         long elapsedMillis = Math.max(0, (nowNanos - previousNanos) / MILLISECOND);
         excludedServers = excludedServers.update(
                 unreadyIds,
-                new SpeedPolicy(placement, relayIds, collectRoundTrips(reports))
+                new SpeedPolicy(placement, relayIds, collectLatencies(reports))
                         .updateVerdicts(excludedServers.verdicts(), elapsedMillis),
                 reports.values().stream().anyMatch(report -> !report.isIdle()));
         boolean hasChecks = reports.values().stream().anyMatch(Report::hasChecks);
@@ -193,10 +193,10 @@ final class ServerTable {
     }
 
     /** Leaves out unready servers, which are avoided anyway, and may be slow only because they warm up. */
-    private static Map<Integer, Long> collectRoundTrips(Map<Integer, Report> reports) {
+    private static Map<Integer, Latencies> collectLatencies(Map<Integer, Report> reports) {
         return reports.values().stream()
-                .filter(report -> report.isReady() && report.roundTripMicros() != MonitorMessage.UNKNOWN_ROUND_TRIP)
-                .collect(Collectors.toMap(Report::serverId, Report::roundTripMicros));
+                .filter(Report::isReady)
+                .collect(Collectors.toMap(Report::serverId, Report::latencies));
     }
 
     private static long getAgeMillis(Entry entry, long nowNanos) {

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.monitor;
 
+import io.stitchgraph.protocol.message.Latencies;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,7 +46,7 @@ class ServerTableTest {
                     false,
                     false,
                     true,
-                    0,
+                    Latencies.NONE,
                     false,
                     accessDigests[id],
                     List.of(),

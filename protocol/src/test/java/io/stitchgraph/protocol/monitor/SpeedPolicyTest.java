@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.monitor;
 
+import io.stitchgraph.protocol.message.Latencies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
@@ -27,6 +28,8 @@ final class SpeedPolicyTest {
                     .toList()));
 
     private final Map<Integer, Long> roundTripMicros = new HashMap<>();
+    private final Map<Integer, Long> zoneMicros = new HashMap<>();
+    private final Map<Integer, Long> syncMicros = new HashMap<>();
     private ExcludedServers excludedServers = ExcludedServers.NONE;
 
     SpeedPolicyTest() {
@@ -103,17 +106,53 @@ final class SpeedPolicyTest {
     }
 
     @Test
-    void comparesADistantZoneWithItself() {
+    void comparesServerWithItsOwnZone() {
         IntStream.range(0, 6).forEach(index -> roundTripMicros.put(3 * index, 20_000L));
         assertThat(runFor(5000)).isEmpty();
         roundTripMicros.put(6, 40_000L);
         assertThat(runFor(2000)).containsExactly(6);
     }
 
+    @Test
+    void avoidsWholeZoneByItsMedianAndNoFurtherServer() {
+        zoneMicros.put(0, 60_000L);
+        assertThat(runFor(5000)).isEmpty();
+        List.of(3, 6, 9).forEach(id -> zoneMicros.put(id, 60_000L));
+        roundTripMicros.put(1, 90_000L);
+        assertThat(runFor(2000)).containsExactly(0, 3, 6, 9, 12, 15);
+    }
+
+    @Test
+    void keepsZoneThatHasHalfOfTheServers() {
+        List<ServerAddress> servers = placement.servers().stream()
+                .filter(server -> server.id() % 3 == 0 || server.id() < 9)
+                .toList();
+        placement = PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 4, servers));
+        IntStream.range(0, 6).forEach(index -> zoneMicros.put(3 * index, 60_000L));
+        assertThat(runFor(5000)).isEmpty();
+    }
+
+    @Test
+    void holdsServerAfterItsDiskHasRecovered() {
+        syncMicros.put(5, 12_000L);
+        assertThat(runFor(5000)).isEmpty();
+        syncMicros.put(5, 14_000L);
+        assertThat(runFor(2000)).containsExactly(5);
+        syncMicros.clear();
+        assertThat(runFor(2000)).containsExactly(5);
+        assertThat(runFor(SpeedPolicy.MIN_HOLD_MILLIS)).isEmpty();
+    }
+
+    private Map<Integer, Latencies> collectLatencies() {
+        Map<Integer, Latencies> latencies = new HashMap<>();
+        roundTripMicros.forEach((id, micros) -> latencies.put(id, new Latencies(micros, zoneMicros.getOrDefault(id, 4000L), syncMicros.getOrDefault(id, 1000L))));
+        return latencies;
+    }
+
     /** Returns the slow servers afterwards. */
     private List<Integer> runFor(long durationMillis) {
         for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP_MILLIS) {
-            var policy = new SpeedPolicy(placement, RELAY_IDS, roundTripMicros);
+            var policy = new SpeedPolicy(placement, RELAY_IDS, collectLatencies());
             excludedServers = excludedServers.update(
                     List.of(), policy.updateVerdicts(excludedServers.verdicts(), STEP_MILLIS), true);
         }
