@@ -113,3 +113,27 @@ barely above the margin, and taking the faster half of the peers selected the lo
 With one left out, a leader that paused for 20 to 150 ms every 0.8 s counted as slow and lost its groups
 (`DeadlineTest.stallsOfBusyHostCauseNoElection`). Leaving out four equals the tolerance before the pooling, one sample for
 each peer, and that test passes with 20 of 20 seeds.
+
+## Slow zones and disks
+
+A zone whose links got 30 ms slower made every check miss while the status was `HEALTHY`, because a server probed only its own zone and was compared with it.
+A slow disk went unnoticed until a restart made it part of the majority. Both now pass through the same verdicts, each with its own cause.
+
+| Option for zones | Verdict |
+| --- | --- |
+| Mix other zones into the server's one number | Not built. The faster half of the peers would still be the zone's own. |
+| Report every link, and find the slow end at the root | Not built. The report grows with the zones. |
+| Report the round trip to the nearest zones that make a majority | Chosen. It is what a leader there would wait for, and only the slow zone sees it rise. |
+
+The limit of a third of the servers would have left part of a zone in service among 5 or 10 servers, so a zone is avoided whole.
+`AvoidedServerTest` gives the late traffic in virtual time, for a round trip that grows by 30 ms:
+
+| Servers | 3 | 5 | 6 | 9 | 10 | 9 with relays | 30 with relays |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 1.6 | 2.1 | 1.7 | 1.7 | 2.1 | 2.1 | 2.5 |
+
+A zone that has always been distant cannot be told from one that became slow before the measurement began. Avoiding it is right either way, but it would block
+rolling restarts for good, so the operator declares it. A test that required such a zone to keep its leaders now has evenly distant zones.
+
+The sync time comes from the histogram that the log already fills, so a disk costs no probes. A restart is blocked by the current latency and not by the verdict, whose
+hold time of up to 320 s would outlast the fault.

@@ -263,7 +263,8 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
 
     /** The call behind {@code cluster bootstrap}. The result is the number of replicas that it has changed. */
     public CompletableFuture<Integer> bootstrapServer(URI server) {
-        Request request = Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/admin/bootstrap", RequestEncoder.encodeEmptyObject());
+        Request request =
+                Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/admin/bootstrap", RequestEncoder.encodeEmptyObject());
         return send(request.withServer(ClientOptions.normalizeUrl(server)), json -> json.getInt("foundedReplicaCount"));
     }
 

@@ -1,12 +1,12 @@
 package io.stitchgraph.protocol;
 
-import io.stitchgraph.protocol.operation.OperationRecord;
-import io.stitchgraph.protocol.operation.OperationKind;
-import io.stitchgraph.protocol.message.SpeedVerdict;
 import io.stitchgraph.protocol.api.HandoverState;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.SpeedVerdict;
+import io.stitchgraph.protocol.operation.OperationKind;
+import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
 import java.util.List;
@@ -51,8 +51,10 @@ record Lifecycle(ServerContext context, LocalReplicas replicas) {
                         .formatted(groupName, voterIds, peerIds);
             }
             // Without a fast majority the writes are slow already, and the restart may be part of the remedy.
-            List<Integer> slowIds = peerIds.stream().filter(slowServers::containsKey).toList();
-            if (!slowServers.containsKey(context.serverId()) && peerIds.size() - slowIds.size() == voterIds.size() / 2) {
+            List<Integer> slowIds =
+                    peerIds.stream().filter(slowServers::containsKey).toList();
+            if (!slowServers.containsKey(context.serverId())
+                    && peerIds.size() - slowIds.size() == voterIds.size() / 2) {
                 slownessBlocker = "every write of %s would wait for server %d, which is slow with cause=%s"
                         .formatted(groupName, slowIds.getFirst(), slowServers.get(slowIds.getFirst()));
             }
@@ -63,9 +65,12 @@ record Lifecycle(ServerContext context, LocalReplicas replicas) {
     /** A restart with more memory may be the remedy for exhausted memory, so a load does not block it. */
     private @Nullable String describeRunningLoad() {
         return context.view().getOperations().records().stream()
-                .filter(record -> record.getKind() == OperationKind.LOAD && record.state() == OperationRecord.State.RUNNING)
+                .filter(record ->
+                        record.getKind() == OperationKind.LOAD && record.state() == OperationRecord.State.RUNNING)
                 .filter(_ -> context.view().getExhaustion() == null)
-                .map(record -> "the bulk load with operationId=%s is being labeled, and a restart would begin that again".formatted(record.formatPublicId()))
+                .map(record ->
+                        "the bulk load with operationId=%s is being labeled, and a restart would begin that again"
+                                .formatted(record.formatPublicId()))
                 .findFirst()
                 .orElse(null);
     }

@@ -1,11 +1,11 @@
 package io.stitchgraph.protocol;
 
-import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.HandoverState;
@@ -158,9 +158,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         context.view().setDraining(isDraining);
     }
 
-    /** The last step of a clean stop, after which the process must end. See {@link ReplicationHost#recordStop}. */
+    /** The last step of a clean stop, after which the process must end. A shard needs no stop record: it has a witness. */
     public void recordStop(Runnable onDurable) {
-        host.recordStop(onDurable);
+        host.recordStop(Placement.ROOT, onDurable);
     }
 
     /** accessDigest stands for the tokens and placeholders in use. Servers with different ones are reported. */

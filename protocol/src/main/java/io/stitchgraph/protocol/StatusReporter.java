@@ -65,7 +65,8 @@ record StatusReporter(
         RestoreState restore = view.getMetadata().content().restore();
         gauges.put("restore_in_progress", restore == null ? 0L : 1L);
         var lifecycle = new Lifecycle(context, replicas);
-        String groupBlocker = lifecycle.findRestartBlocker(monitor.listToleratedExhaustionIds(), monitor.getSpeedMonitor().getSlowServers());
+        String groupBlocker = lifecycle.findRestartBlocker(
+                monitor.listToleratedExhaustionIds(), monitor.getSpeedMonitor().getSlowServers());
         return new ServerStatus(
                 context.serverId(),
                 lifecycle.isInService()

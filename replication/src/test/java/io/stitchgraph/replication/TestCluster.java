@@ -82,14 +82,14 @@ public final class TestCluster {
         getServer(serverId).start(platform -> new ServerProcess(serverId, platform));
     }
 
-    /** Stops a server as SIGTERM does, and keeps its marker. Returns early if a fault ends or delays the stop. */
+    /** Stops a server as SIGTERM does, with a stop record for group 0, and keeps its marker. Returns early if a fault ends or delays the stop. */
     public void stopCleanly(int serverId) {
         SimulatedServer server = getServer(serverId);
         ReplicationHost host = getHost(serverId);
         var isDurable = new AtomicBoolean();
         server.execute(() -> {
             host.setStopping(true);
-            host.recordStop(() -> isDurable.set(true));
+            host.recordStop(0, () -> isDurable.set(true));
         });
         simulation.getScheduler().runUntil(() -> isDurable.get() || !server.isRunning(), Duration.ofSeconds(1));
         server.crash();

@@ -1,6 +1,5 @@
 package io.stitchgraph.server;
 
-import java.util.Set;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import io.stitchgraph.http.HttpServer;
@@ -33,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -144,7 +144,8 @@ public final class Server {
         protocol.setWarmingUp(true);
         protocol.setAccessDigest(
                 () -> AccessSettings.create(access, config.placeholderIds()).computeDigest());
-        protocol.setDistantZones(Set.copyOf(List.of(System.getProperty("stitchgraph.distantZones", "").split(","))));
+        protocol.setDistantZones(Set.copyOf(
+                List.of(System.getProperty("stitchgraph.distantZones", "").split(","))));
         Long replaceAfterSeconds = Long.getLong("stitchgraph.replaceAfterSeconds");
         if (replaceAfterSeconds != null) {
             protocol.setReplacementDelay(Duration.ofSeconds(replaceAfterSeconds));
@@ -208,7 +209,9 @@ public final class Server {
             return false;
         }
         if (!Files.isWritable(file.resolveSibling("."))) {
-            throw new IOException("the first start must delete " + file + ", but its directory is not writable; start without that file, and run 'stitchgraph cluster bootstrap'");
+            throw new IOException(
+                    "the first start must delete " + file
+                            + ", but its directory is not writable; start without that file, and run 'stitchgraph cluster bootstrap'");
         }
         return true;
     }

@@ -1,13 +1,13 @@
 package io.stitchgraph.server;
 
-import io.stitchgraph.protocol.api.ServerStatus;
-import java.util.concurrent.CountDownLatch;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.ProtocolServer;
 import io.stitchgraph.protocol.api.HandoverState;
+import io.stitchgraph.protocol.api.ServerStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Drains a server in the JVM's shutdown hook, after SIGTERM or SIGINT. It moves work away, and ends with the
- * stop records, which only spare the next start a wait: the process may be killed at any point. journal/process-lifecycle.md has the design.
+ * stop record, which only spares the next start a wait: the process may be killed at any point. journal/process-lifecycle.md has the design.
  */
 record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http) implements Runnable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShutdownSequence.class);
@@ -25,7 +25,8 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
     private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(Long.getLong("stitchgraph.drainMillis", 3000));
 
     /** The longest time for which the drain waits until the server is restartable. For supervisors that cannot ask first. */
-    private static final Duration RESTARTABLE_TIMEOUT = Duration.ofMillis(Long.getLong("stitchgraph.restartableTimeoutMillis", 0));
+    private static final Duration RESTARTABLE_TIMEOUT =
+            Duration.ofMillis(Long.getLong("stitchgraph.restartableTimeoutMillis", 0));
 
     private static final Duration STOP_RECORD_TIMEOUT = Duration.ofSeconds(1);
 
@@ -62,13 +63,15 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
         long startNanos = System.nanoTime();
         String loggedBlocker = null;
         while (System.nanoTime() - startNanos < RESTARTABLE_TIMEOUT.toNanos()) {
-            ServerStatus status = CompletableFuture.supplyAsync(protocol::getStatus, loop).get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            ServerStatus status = CompletableFuture.supplyAsync(protocol::getStatus, loop)
+                    .get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
             if (status.restartBlocker() == null || !status.ready()) {
                 return;
             }
             if (loggedBlocker == null) {
                 loggedBlocker = status.restartBlocker();
-                LOGGER.info("the drain waits for up to {} ms, because {}", RESTARTABLE_TIMEOUT.toMillis(), loggedBlocker);
+                LOGGER.info(
+                        "the drain waits for up to {} ms, because {}", RESTARTABLE_TIMEOUT.toMillis(), loggedBlocker);
             }
             Thread.sleep(POLL_INTERVAL.multipliedBy(10));
         }
@@ -78,7 +81,9 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
         var durability = new CountDownLatch(1);
         loop.execute(() -> protocol.recordStop(durability::countDown));
         if (!durability.await(STOP_RECORD_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
-            LOGGER.warn("the log was not synced within {} ms, so this stop may count as a crash", STOP_RECORD_TIMEOUT.toMillis());
+            LOGGER.warn(
+                    "the log was not synced within {} ms, so this stop may count as a crash",
+                    STOP_RECORD_TIMEOUT.toMillis());
         }
     }
 

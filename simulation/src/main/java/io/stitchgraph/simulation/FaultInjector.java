@@ -248,7 +248,8 @@ final class FaultInjector {
             case LONG_OUTAGE -> !processFaults.isRestarting(serverId);
             case REBOOT_BESIDE_DEAD_SERVER ->
                 serverIds.size() >= REPLICA_COUNT && !processFaults.isRestarting(serverId);
-            case PAUSE, DRAINING_SERVER, CLEAN_STOP -> cluster.getServer(serverId).isRunning();
+            case PAUSE, DRAINING_SERVER, CLEAN_STOP ->
+                cluster.getServer(serverId).isRunning();
             case ROLLED_BACK_DISK -> snapshots.containsKey(serverId);
             case SHIFTED_MAJORITY ->
                 serverIds.size() >= REPLICA_COUNT
@@ -391,9 +392,12 @@ final class FaultInjector {
             processFaults.scheduleRestart(serverId);
             majorityMonitor.updateOutages();
             processFaults.scheduleRecovery(() -> processFaults.scheduleRecovery(() -> {
-                if (!isStopped && restorationCount == redundancyRestorationCount && cluster.getServerIds().contains(serverId)) {
+                if (!isStopped
+                        && restorationCount == redundancyRestorationCount
+                        && cluster.getServerIds().contains(serverId)) {
                     LOGGER.info("serverId={} returns to the disk of its clean stop", serverId);
-                    recoveryCauses.recordFault(Fault.ROLLED_BACK_DISK, cluster.getScheduler().getNanoTime());
+                    recoveryCauses.recordFault(
+                            Fault.ROLLED_BACK_DISK, cluster.getScheduler().getNanoTime());
                     latentDamage.handleOldDisk(serverId);
                     replaceDisk(server, () -> server.getDisk().restoreSnapshot(stoppedDisk));
                     // The servers that have seen the later run give way to the one that has not.

@@ -324,12 +324,13 @@ final class GraphCluster {
 
         /** Ends the process as the last step of a drain does, and keeps its marker. Then runs onStopped. */
         void stopCleanly(Runnable onStopped) {
-            loop.execute(() -> Objects.requireNonNull(protocol).recordStop(() -> scheduler.schedule(0, () -> {
-                if (isRunning()) {
-                    server.crash();
-                    onStopped.run();
-                }
-            })));
+            loop.execute(() -> Objects.requireNonNull(protocol)
+                    .recordStop(() -> scheduler.schedule(0, () -> {
+                        if (isRunning()) {
+                            server.crash();
+                            onStopped.run();
+                        }
+                    })));
         }
 
         void registerJob(OperationKind kind, OperationJob.Factory factory) {

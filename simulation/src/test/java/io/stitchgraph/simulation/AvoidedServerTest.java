@@ -1,20 +1,20 @@
 package io.stitchgraph.simulation;
 
-import io.stitchgraph.protocol.api.ServerStatus;
-import java.util.function.Predicate;
-import java.util.Set;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ServerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Work leaves a slow or draining server, whatever its role, and a slow zone or disk. All times are virtual. */
@@ -153,8 +153,12 @@ final class AvoidedServerTest {
 
         setZoneDelay(zoneIds, Duration.ofMillis(15));
         long lateNanos = normalNanos + Duration.ofMillis(10).toNanos();
-        long lateCount = runLoad(3000, zoneIds).stream().filter(nanos -> nanos > lateNanos).count();
-        System.out.printf("serverCount=%d relayThreshold=%d lateTrafficMillis=%d%n", serverCount, relayThreshold, lateCount * REQUEST_INTERVAL.toMillis());
+        long lateCount = runLoad(3000, zoneIds).stream()
+                .filter(nanos -> nanos > lateNanos)
+                .count();
+        System.out.printf(
+                "serverCount=%d relayThreshold=%d lateTrafficMillis=%d%n",
+                serverCount, relayThreshold, lateCount * REQUEST_INTERVAL.toMillis());
         assertThat(lateCount).isPositive();
         long electionCount = script.getCounter("elections");
         assertThat(runLoad(15_000, zoneIds).getLast()).isLessThan(lateNanos);
@@ -173,7 +177,9 @@ final class AvoidedServerTest {
     @Test
     void avoidsDeclaredDistantZoneWithoutReportingFault() {
         startCluster(Role.SHARD_LEADER);
-        script.cluster.getServerIds().forEach(id -> script.cluster.getIncarnation(id).setDistantZones(Set.of("zone-0")));
+        script.cluster
+                .getServerIds()
+                .forEach(id -> script.cluster.getIncarnation(id).setDistantZones(Set.of("zone-0")));
         setZoneDelay(listZoneIds(0), Duration.ofMillis(10));
         runLoad(4000, -1);
         long electionCount = script.getCounter("elections");
@@ -219,7 +225,9 @@ final class AvoidedServerTest {
     void keepsLeadersWhileAllDisksAreSlow(int serverCount, int latencyFactor) {
         script = new ScriptedCluster(1, serverCount, serverCount, 25, 1 << 16);
         long electionCount = script.getCounter("elections");
-        script.cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().setLatencyFactor(latencyFactor));
+        script.cluster
+                .getServerIds()
+                .forEach(id -> script.getServer(id).getDisk().setLatencyFactor(latencyFactor));
         for (int index = 0; index < 1200; index++) {
             script.sendEdge(index % serverCount, "account:" + index, "card:" + index);
             script.runFor(Duration.ofMillis(50));
@@ -268,15 +276,19 @@ final class AvoidedServerTest {
     }
 
     private List<Integer> listZoneIds(int memberId) {
-        return script.cluster.getServerIds().stream().filter(id -> id % 3 == memberId % 3).toList();
+        return script.cluster.getServerIds().stream()
+                .filter(id -> id % 3 == memberId % 3)
+                .toList();
     }
 
     private void setZoneDelay(List<Integer> zoneIds, Duration delay) {
         for (int serverId : zoneIds) {
-            script.cluster.getServerIds().stream().filter(id -> !zoneIds.contains(id)).forEach(id -> {
-                script.cluster.getNetwork().setLinkDelay(serverId, id, delay);
-                script.cluster.getNetwork().setLinkDelay(id, serverId, delay);
-            });
+            script.cluster.getServerIds().stream()
+                    .filter(id -> !zoneIds.contains(id))
+                    .forEach(id -> {
+                        script.cluster.getNetwork().setLinkDelay(serverId, id, delay);
+                        script.cluster.getNetwork().setLinkDelay(id, serverId, delay);
+                    });
         }
     }
 
@@ -293,7 +305,10 @@ final class AvoidedServerTest {
     }
 
     private List<Integer> listServerIds(Predicate<ServerStatus> condition) {
-        return script.cluster.getStatuses().stream().filter(condition).map(ServerStatus::serverId).toList();
+        return script.cluster.getStatuses().stream()
+                .filter(condition)
+                .map(ServerStatus::serverId)
+                .toList();
     }
 
     /** Each replica of shard 1 reads a key of shard 0, which other servers host, 100 times a second. */

@@ -17,20 +17,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RecreatedServerTest {
     private ScriptedCluster script;
 
-    /** The root would stand in for the lost server only after 4 s. */
+    /** The root verifies its replica by the stop record, and stands in for the lost replica of each shard after 4 s. */
     @ParameterizedTest
     @CsvSource({"3,0", "3,1", "3,2", "6,0"})
-    void resumesWithoutWaitOrVersionGapBesideLostServer(int serverCount, int lostId) {
+    void resumesWithoutVersionGapBesideLostServer(int serverCount, int lostId) {
         script = new ScriptedCluster(1, serverCount, 3);
         script.getServer(lostId).losePower();
         for (int serverId = 0; serverId < serverCount; serverId++) {
             if (serverId != lostId) {
                 long version = writeToEveryShard("before" + serverId, serverId);
                 recreateServer(serverId);
-                long startNanos = script.cluster.getScheduler().getNanoTime();
                 assertThat(writeToEveryShard("after" + serverId, serverId)).isLessThan(version + 10);
-                assertThat(Duration.ofNanos(script.cluster.getScheduler().getNanoTime() - startNanos))
-                        .isLessThan(Duration.ofSeconds(2));
             }
         }
         script.recoverAndAudit();
@@ -54,30 +51,37 @@ final class RecreatedServerTest {
         script.cluster.startServer(laggingId);
         script.runFor(Duration.ofSeconds(20));
 
-        assertThat(script.client.waitForCall(script.sendFreshRead(0, "target")).isSuccessful()).isFalse();
-        assertThat(script.client.waitForCall(script.sendEdge(0, "refused", "target")).isSuccessful()).isFalse();
+        assertThat(script.client.waitForCall(script.sendFreshRead(0, "target")).isSuccessful())
+                .isFalse();
+        assertThat(script.client
+                        .waitForCall(script.sendEdge(0, "refused", "target"))
+                        .isSuccessful())
+                .isFalse();
         script.recoverAndAudit();
     }
 
-    /** The root has stood in for the dead confirmer, which therefore knows of no later run when it returns. */
+    /** A shard has no stop record. Its confirmer would know of no later run after the root has stood in for it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void refusesCopyFromStopAfterRootHasStoodInForConfirmer(boolean isLaterDiskEmpty) {
+    void refusesCopyFromStopAfterRootHasStoodInForRemainingReplica(boolean isLaterDiskEmpty) {
         script = new ScriptedCluster(1, 12, 3);
         List<Integer> rootIds = script.getReplicaIds(ROOT);
         int shardId = IntStream.range(0, 3)
-                .filter(id -> script.getReplicaIds(id).stream().filter(rootIds::contains).count() < 2)
+                .filter(id -> script.getReplicaIds(id).stream()
+                                .filter(rootIds::contains)
+                                .count()
+                        < 2)
                 .findFirst()
                 .orElseThrow();
         int stoppedId = script.getReplicaIds(shardId).get(0);
-        int confirmerId = script.getReplicaIds(shardId).get(1);
+        int remainingId = script.getReplicaIds(shardId).get(1);
         int absentId = script.getReplicaIds(shardId).get(2);
         int gatewayId = script.findServerOutside(shardId);
         script.writeEdge(gatewayId, script.findKey("first", shardId), "target");
         script.runFor(Duration.ofSeconds(1));
         script.getServer(absentId).crash();
         SimulatedDisk.Snapshot stoppedDisk = stopServer(stoppedId);
-        script.getServer(confirmerId).crash();
+        script.getServer(remainingId).crash();
         if (isLaterDiskEmpty) {
             script.getServer(stoppedId).getDisk().wipe();
         }
@@ -85,7 +89,7 @@ final class RecreatedServerTest {
         script.writeEdge(gatewayId, script.findKey("last", shardId), "target");
         script.getServer(absentId).crash();
         restoreDisk(stoppedId, stoppedDisk);
-        script.cluster.startServer(confirmerId);
+        script.cluster.startServer(remainingId);
         script.runFor(Duration.ofSeconds(20));
 
         Call<?> write = script.client.waitForCall(script.sendEdge(gatewayId, script.findKey("refused", shardId), "x"));

@@ -1,26 +1,26 @@
 package io.stitchgraph.cli.cluster;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.security.cert.X509Certificate;
-import java.security.cert.CertificateFactory;
-import java.io.InputStream;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.JsonNode;
 import static io.stitchgraph.cli.cluster.Commands.runCommand;
 import static io.stitchgraph.cli.cluster.Commands.runFailingCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.ServerConfig;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +70,8 @@ class ClusterCommandsTest {
     void keepsServiceNamesInRenewedAndAddedCertificates() throws Exception {
         runCommand("cluster", "init", "--directory", path, "--service-name=Graph.fraud.svc,192.0.2.7", "a", "b", "c");
         runCommand("cluster", "renew-certificates", "--directory", path);
-        new Deployment(new ClusterDirectory(path)).configureServer(Host.parseHost("d").createAddress(3, 0), null);
+        new Deployment(new ClusterDirectory(path))
+                .configureServer(Host.parseHost("d").createAddress(3, 0), null);
         assertThat(readCertificateNames(0)).contains("a", "graph.fraud.svc", "192.0.2.7");
         assertThat(readCertificateNames(3)).contains("d", "graph.fraud.svc", "192.0.2.7");
 
@@ -81,14 +82,18 @@ class ClusterCommandsTest {
     @Test
     void printsSecretsWithoutFoundingFilesOrAuthorityKey() throws IOException {
         runCommand("cluster", "init", "--directory", path, listPodHosts(3));
-        JsonNode secrets = new ObjectMapper().readTree(runCommand("cluster", "print-secrets", "--directory", path)).get("items");
+        JsonNode secrets = new ObjectMapper()
+                .readTree(runCommand("cluster", "print-secrets", "--directory", path))
+                .get("items");
         assertThat(secrets.findValuesAsText("name")).containsExactly("my-graph-servers", "my-graph-admin");
         assertThat(secrets.findValuesAsText("namespace")).containsOnly("fraud");
         assertThat(secrets.get(0).get("data").fieldNames())
                 .toIterable()
                 .hasSize(18)
                 .allMatch(name -> name.matches("my-graph-[0-2]\\.(json|ca\\.pem|(peer|http)\\.(pem|key))"));
-        assertThat(secrets.get(1).get("data").fieldNames()).toIterable().containsExactly("admin.token", "ca.pem", "url");
+        assertThat(secrets.get(1).get("data").fieldNames())
+                .toIterable()
+                .containsExactly("admin.token", "ca.pem", "url");
     }
 
     @Test
@@ -111,8 +116,11 @@ class ClusterCommandsTest {
 
     private List<Object> readCertificateNames(int serverId) throws Exception {
         try (InputStream pem = Files.newInputStream(path.resolve("server-" + serverId + "/server.pem"))) {
-            var certificate = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
-            return certificate.getSubjectAlternativeNames().stream().<Object>map(List::getLast).toList();
+            var certificate =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+            return certificate.getSubjectAlternativeNames().stream()
+                    .<Object>map(List::getLast)
+                    .toList();
         }
     }
 

@@ -1,6 +1,5 @@
 package io.stitchgraph.http.endpoint;
 
-import io.stitchgraph.protocol.api.Callback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -17,6 +16,7 @@ import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.http.transport.ResponseWriter;
+import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
@@ -131,7 +131,8 @@ public final class OperatorEndpoints {
     }
 
     void forceVerification(Exchange exchange) {
-        changeReplicas(exchange, callback -> callback.handleSuccess(service.forceVerification()), "verifiedReplicaCount");
+        changeReplicas(
+                exchange, callback -> callback.handleSuccess(service.forceVerification()), "verifiedReplicaCount");
     }
 
     /** The body is absent or an empty object. */

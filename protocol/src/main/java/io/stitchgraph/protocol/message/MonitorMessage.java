@@ -68,9 +68,7 @@ public sealed interface MonitorMessage extends Message {
                     .writeBoolean(isDiverged)
                     .writeBoolean(isIdle);
             latencies.encode(writer);
-            writer.writeBoolean(hasChecks)
-                    .writeLong(accessDigest)
-                    .writeList(movingGroups, GroupVoters::encode);
+            writer.writeBoolean(hasChecks).writeLong(accessDigest).writeList(movingGroups, GroupVoters::encode);
             MessageCodec.encodeIds(unverifiedGroupIds, writer);
         }
     }

@@ -40,7 +40,8 @@ public record SpeedVerdict(
     }
 
     public SpeedVerdict addAge(long elapsedMillis) {
-        return new SpeedVerdict(serverId, cause, state, ageMillis + elapsedMillis, slowCount, latencyMicros, isElevated);
+        return new SpeedVerdict(
+                serverId, cause, state, ageMillis + elapsedMillis, slowCount, latencyMicros, isElevated);
     }
 
     public SpeedVerdict enterState(State newState) {
@@ -54,6 +55,9 @@ public record SpeedVerdict(
 
     void encode(ByteWriter writer) {
         writer.writeVarint(serverId).writeVarint(cause.ordinal()).writeVarint(state.ordinal());
-        writer.writeVarint(ageMillis).writeVarint(slowCount).writeVarint(latencyMicros).writeBoolean(isElevated);
+        writer.writeVarint(ageMillis)
+                .writeVarint(slowCount)
+                .writeVarint(latencyMicros)
+                .writeBoolean(isElevated);
     }
 }

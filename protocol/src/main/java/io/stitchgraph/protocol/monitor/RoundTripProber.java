@@ -1,11 +1,11 @@
 package io.stitchgraph.protocol.monitor;
 
-import io.stitchgraph.protocol.message.Latencies;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Latencies;
 import io.stitchgraph.protocol.message.MonitorMessage.Probe;
 import java.util.ArrayDeque;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.monitor;
 
-import io.stitchgraph.protocol.message.Latencies;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import static io.stitchgraph.protocol.message.MonitorMessage.DOWN_MILLIS;
 import static io.stitchgraph.protocol.monitor.ServerTable.OVERDUE_MILLIS;
@@ -13,6 +12,7 @@ import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.ExcludedServers;
+import io.stitchgraph.protocol.message.Latencies;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
 import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
@@ -231,7 +231,9 @@ public final class ServerMonitor {
             root.transferLeadership(successorIds.stream()
                     .sorted(Comparator.comparingLong(id -> {
                         Report report = reports.get(id);
-                        return report == null ? Long.MAX_VALUE : report.latencies().roundTripMicros();
+                        return report == null
+                                ? Long.MAX_VALUE
+                                : report.latencies().roundTripMicros();
                     }))
                     .toList());
         }
@@ -247,7 +249,8 @@ public final class ServerMonitor {
         upstreamIds = newUpstreamIds;
         updateDiskHealth();
         // Among many servers that share a host, a round trip shows the load of the moment, and frames are costly.
-        Latencies latencies = speedMonitor.measureLatencies(excludedServers.isProbing() && context.getTimeouts().batchNanos() == 0);
+        Latencies latencies = speedMonitor.measureLatencies(
+                excludedServers.isProbing() && context.getTimeouts().batchNanos() == 0);
         RootReplica root = rootReplica.get();
         Capacity capacity = new CapacityMeter(context, shards, root).getCapacity();
         context.platform().cacheBudget().setSpareBytes(capacity.spareMemoryBytes());

@@ -44,7 +44,9 @@ public final class SpeedMonitor {
     /** Returns, by server id, what would slow down the writes of a group that needs that server for its majority. */
     public Map<Integer, Cause> getSlowServers() {
         Map<Integer, Cause> causes = new TreeMap<>();
-        verdicts.stream().filter(this::isFault).forEach(verdict -> causes.putIfAbsent(verdict.serverId(), verdict.cause()));
+        verdicts.stream()
+                .filter(this::isFault)
+                .forEach(verdict -> causes.putIfAbsent(verdict.serverId(), verdict.cause()));
         return causes;
     }
 
@@ -89,14 +91,16 @@ public final class SpeedMonitor {
 
     private List<Cause> listOwnCauses() {
         return verdicts.stream()
-                .filter(verdict -> verdict.serverId() == context.serverId() && verdict.state() == SpeedVerdict.State.SLOW)
+                .filter(verdict ->
+                        verdict.serverId() == context.serverId() && verdict.state() == SpeedVerdict.State.SLOW)
                 .map(SpeedVerdict::cause)
                 .toList();
     }
 
     private long countOwnFaults(Cause cause) {
         return verdicts.stream()
-                .filter(verdict -> verdict.serverId() == context.serverId() && verdict.cause() == cause && isFault(verdict))
+                .filter(verdict ->
+                        verdict.serverId() == context.serverId() && verdict.cause() == cause && isFault(verdict))
                 .count();
     }
 
@@ -105,7 +109,8 @@ public final class SpeedMonitor {
         return verdict.isElevated()
                 && verdict.latencyMicros() >= MIN_FAULT_MICROS
                 && (verdict.state() == SpeedVerdict.State.SLOW
-                        || (verdict.state() == SpeedVerdict.State.SUSPECTED && verdict.ageMillis() >= SpeedPolicy.SUSPICION_MILLIS))
+                        || (verdict.state() == SpeedVerdict.State.SUSPECTED
+                                && verdict.ageMillis() >= SpeedPolicy.SUSPICION_MILLIS))
                 && (verdict.cause() == Cause.DISK || !isDistant(verdict.serverId()));
     }
 

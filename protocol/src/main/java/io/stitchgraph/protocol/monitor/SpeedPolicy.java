@@ -95,21 +95,29 @@ final class SpeedPolicy {
                 .collect(Collectors.groupingBy(
                         ServerAddress::zone, Collectors.mapping(ServerAddress::id, Collectors.toList())))
                 .forEach((zone, ids) -> {
-                    zoneMedians.put(zone, new Latencies(computeMedian(Cause.SERVER, ids, 2), computeMedian(Cause.ZONE, ids, 1), UNKNOWN));
+                    zoneMedians.put(
+                            zone,
+                            new Latencies(
+                                    computeMedian(Cause.SERVER, ids, 2), computeMedian(Cause.ZONE, ids, 1), UNKNOWN));
                     if (2 * ids.size() >= placement.servers().size()) {
                         largeZoneIds.addAll(ids);
                     }
                 });
         clusterMedians = new Latencies(
                 computeMedian(Cause.SERVER, latencies.keySet(), 2),
-                Medians.computeLowerMedian(zoneMedians.values().stream().map(Latencies::zoneRoundTripMicros).toList(), 2),
+                Medians.computeLowerMedian(
+                        zoneMedians.values().stream()
+                                .map(Latencies::zoneRoundTripMicros)
+                                .toList(),
+                        2),
                 computeMedian(Cause.DISK, latencies.keySet(), 2));
     }
 
     /** Returns the verdicts that follow previous after elapsedMillis, ordered by server id and cause. */
     List<SpeedVerdict> updateVerdicts(List<SpeedVerdict> previous, long elapsedMillis) {
         Map<VerdictKey, SpeedVerdict> agedVerdicts = new HashMap<>();
-        previous.forEach(verdict -> agedVerdicts.put(new VerdictKey(verdict.serverId(), verdict.cause()), verdict.addAge(elapsedMillis)));
+        previous.forEach(verdict ->
+                agedVerdicts.put(new VerdictKey(verdict.serverId(), verdict.cause()), verdict.addAge(elapsedMillis)));
         List<SpeedVerdict> verdicts = new ArrayList<>();
         List<SpeedVerdict> candidates = new ArrayList<>();
         for (Cause cause : Cause.values()) {
@@ -119,13 +127,15 @@ final class SpeedPolicy {
                 SpeedVerdict verdict = advanceVerdict(key, comparison, agedVerdicts.get(key));
                 if (verdict != null) {
                     boolean isCandidate = verdict.state() == State.SLOW
-                            || (verdict.state() == State.SUSPECTED && verdict.ageMillis() >= computeSuspicionMillis(verdict, comparison));
+                            || (verdict.state() == State.SUSPECTED
+                                    && verdict.ageMillis() >= computeSuspicionMillis(verdict, comparison));
                     (isCandidate ? candidates : verdicts).add(verdict);
                 }
             }
         }
         candidates.sort(Comparator.comparing(SpeedVerdict::cause)
-                .thenComparingLong(verdict -> -verdict.latencyMicros() * (verdict.state() == State.SLOW ? DISPLACEMENT_FACTOR : 1)));
+                .thenComparingLong(verdict ->
+                        -verdict.latencyMicros() * (verdict.state() == State.SLOW ? DISPLACEMENT_FACTOR : 1)));
         Set<Integer> slowIds = new HashSet<>();
         for (SpeedVerdict candidate : candidates) {
             if (isWithinLimits(candidate, slowIds)) {
@@ -145,13 +155,17 @@ final class SpeedPolicy {
         long ownMicros = latencies.getOrDefault(server.id(), Latencies.NONE).getMicros(cause);
         long medianMicros = clusterMedians.getMicros(cause);
         return switch (cause) {
-            case ZONE -> new Comparison(zone.zoneRoundTripMicros(), medianMicros, medianMicros / 2 + MIN_ZONE_OR_DISK_MARGIN_MICROS);
+            case ZONE ->
+                new Comparison(
+                        zone.zoneRoundTripMicros(), medianMicros, medianMicros / 2 + MIN_ZONE_OR_DISK_MARGIN_MICROS);
             // A slow disk yields few samples, whose estimates vary by a factor of two between equal disks.
             case DISK -> new Comparison(ownMicros, medianMicros, 2 * medianMicros + MIN_ZONE_OR_DISK_MARGIN_MICROS);
             case SERVER -> {
                 // A server is compared with its own zone too. The relays and the root's replicas get more frames.
-                boolean isBusy = relayIds.contains(server.id()) || placement.root().hosts().contains(server.id());
-                long referenceMicros = Math.max(Math.max(medianMicros, zone.roundTripMicros()), isBusy ? relayMicros : UNKNOWN);
+                boolean isBusy = relayIds.contains(server.id())
+                        || placement.root().hosts().contains(server.id());
+                long referenceMicros =
+                        Math.max(Math.max(medianMicros, zone.roundTripMicros()), isBusy ? relayMicros : UNKNOWN);
                 yield new Comparison(
                         ownMicros,
                         referenceMicros,
@@ -163,13 +177,18 @@ final class SpeedPolicy {
     }
 
     /** Makes every transition but the one to SLOW, which depends on the other servers. */
-    private static @Nullable SpeedVerdict advanceVerdict(VerdictKey key, Comparison comparison, @Nullable SpeedVerdict previous) {
+    private static @Nullable SpeedVerdict advanceVerdict(
+            VerdictKey key, Comparison comparison, @Nullable SpeedVerdict previous) {
         boolean isAboveThreshold = comparison.exceedsMargin(1);
         boolean isElevated = comparison.exceedsMargin(2);
         if (previous == null) {
-            return isAboveThreshold ? new SpeedVerdict(key.serverId(), key.cause(), State.SUSPECTED, 0, 0, comparison.latencyMicros(), true) : null;
+            return isAboveThreshold
+                    ? new SpeedVerdict(
+                            key.serverId(), key.cause(), State.SUSPECTED, 0, 0, comparison.latencyMicros(), true)
+                    : null;
         }
-        SpeedVerdict verdict = previous.withLatency(isAboveThreshold ? comparison.latencyMicros() : previous.latencyMicros(), isElevated);
+        SpeedVerdict verdict = previous.withLatency(
+                isAboveThreshold ? comparison.latencyMicros() : previous.latencyMicros(), isElevated);
         return switch (verdict.state()) {
             case SUSPECTED -> {
                 if (isElevated) {
@@ -195,7 +214,8 @@ final class SpeedPolicy {
     }
 
     private static long computeSuspicionMillis(SpeedVerdict verdict, Comparison comparison) {
-        return verdict.latencyMicros() - comparison.referenceMicros() > computeMarginMicros(comparison.referenceMicros())
+        return verdict.latencyMicros() - comparison.referenceMicros()
+                        > computeMarginMicros(comparison.referenceMicros())
                 ? SUSPICION_MILLIS
                 : LONG_SUSPICION_MILLIS;
     }
@@ -219,6 +239,9 @@ final class SpeedPolicy {
 
     private long computeMedian(Cause cause, Collection<Integer> serverIds, int minCount) {
         return Medians.computeLowerMedian(
-                serverIds.stream().map(id -> latencies.getOrDefault(id, Latencies.NONE).getMicros(cause)).toList(), minCount);
+                serverIds.stream()
+                        .map(id -> latencies.getOrDefault(id, Latencies.NONE).getMicros(cause))
+                        .toList(),
+                minCount);
     }
 }

@@ -40,6 +40,7 @@ final class SyncMeter {
                 || (!intervals.isEmpty() && nowNanos - intervals.getFirst().endNanos() > WINDOW_NANOS)) {
             intervals.removeFirst();
         }
-        return Medians.computeLowerMedian(intervals.stream().map(Interval::meanMicros).toList(), MIN_INTERVAL_COUNT);
+        return Medians.computeLowerMedian(
+                intervals.stream().map(Interval::meanMicros).toList(), MIN_INTERVAL_COUNT);
     }
 }

@@ -65,7 +65,8 @@ final class ZoneProber {
         samples.removeIf(sample -> nowNanos - sample.sentNanos() > WINDOW_NANOS);
         sentProbes.removeIf(probe -> nowNanos - probe.sentNanos() > WINDOW_NANOS);
         List<Long> zoneMicros = samples.stream()
-                .collect(Collectors.groupingBy(Sample::zone, Collectors.mapping(Sample::roundTripMicros, Collectors.toList())))
+                .collect(Collectors.groupingBy(
+                        Sample::zone, Collectors.mapping(Sample::roundTripMicros, Collectors.toList())))
                 .values()
                 .stream()
                 .filter(micros -> micros.size() >= SAMPLE_COUNT)
@@ -87,14 +88,22 @@ final class ZoneProber {
     /** In each of the next zones, takes the server of this one's rank, so that one slow server misleads few others. */
     private List<ServerAddress> choosePeers() {
         Map<String, List<ServerAddress>> serversByZone = context.view().getPlacement().servers().stream()
-                .filter(server -> server.id() == context.serverId() || !context.view().getUnreadyIds().contains(server.id()))
+                .filter(server -> server.id() == context.serverId()
+                        || !context.view().getUnreadyIds().contains(server.id()))
                 .collect(Collectors.groupingBy(ServerAddress::zone, TreeMap::new, Collectors.toList()));
         List<List<ServerAddress>> zones = new ArrayList<>(serversByZone.values());
         for (int zoneIndex = 0; zones.size() > 2 && zoneIndex < zones.size(); zoneIndex++) {
-            int rank = zones.get(zoneIndex).stream().map(ServerAddress::id).toList().indexOf(context.serverId());
+            int rank = zones.get(zoneIndex).stream()
+                    .map(ServerAddress::id)
+                    .toList()
+                    .indexOf(context.serverId());
             if (rank >= 0) {
                 Collections.rotate(zones, -zoneIndex);
-                return zones.stream().skip(1).limit(MAX_ZONE_COUNT).map(servers -> servers.get(rank % servers.size())).toList();
+                return zones.stream()
+                        .skip(1)
+                        .limit(MAX_ZONE_COUNT)
+                        .map(servers -> servers.get(rank % servers.size()))
+                        .toList();
             }
         }
         return List.of();

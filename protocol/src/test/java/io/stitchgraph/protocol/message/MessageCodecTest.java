@@ -143,7 +143,11 @@ class MessageCodecTest {
                     List.of(5),
                     List.of(7),
                     new ExcludedServers(
-                            6, List.of(7), List.of(new SpeedVerdict(8, SpeedVerdict.Cause.DISK, SpeedVerdict.State.SLOW, 9, 10, 11, true)), true),
+                            6,
+                            List.of(7),
+                            List.of(new SpeedVerdict(
+                                    8, SpeedVerdict.Cause.DISK, SpeedVerdict.State.SLOW, 9, 10, 11, true)),
+                            true),
                     true,
                     List.of(12)),
             new ReplicaMessage.CorrectedHashes(1, List.of(-5L, 7L)),

@@ -1,12 +1,12 @@
 package io.stitchgraph.protocol.monitor;
 
-import io.stitchgraph.protocol.message.Latencies;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.Capacity;
+import io.stitchgraph.protocol.message.Latencies;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
 import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;

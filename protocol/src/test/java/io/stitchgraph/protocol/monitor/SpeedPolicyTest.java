@@ -1,11 +1,11 @@
 package io.stitchgraph.protocol.monitor;
 
-import io.stitchgraph.protocol.message.Latencies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.ExcludedServers;
+import io.stitchgraph.protocol.message.Latencies;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import java.util.HashMap;
@@ -145,7 +145,8 @@ final class SpeedPolicyTest {
 
     private Map<Integer, Latencies> collectLatencies() {
         Map<Integer, Latencies> latencies = new HashMap<>();
-        roundTripMicros.forEach((id, micros) -> latencies.put(id, new Latencies(micros, zoneMicros.getOrDefault(id, 4000L), syncMicros.getOrDefault(id, 1000L))));
+        roundTripMicros.forEach((id, micros) -> latencies.put(
+                id, new Latencies(micros, zoneMicros.getOrDefault(id, 4000L), syncMicros.getOrDefault(id, 1000L))));
         return latencies;
     }
 

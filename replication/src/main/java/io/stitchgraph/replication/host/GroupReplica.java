@@ -45,6 +45,7 @@ import io.stitchgraph.replication.verification.DiskVerifier;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -352,14 +353,18 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
         return verifier.bootstrapReplica();
     }
 
-    /** Returns null unless this replica is a voter whose verification is durable, and so may write a stop record. */
-    @Nullable
-    GroupContext findStoppableContext() {
-        return verifier.describeWait() == null
-                        && isInGroupHistory()
-                        && getVoters().contains(context.serverId)
-                ? context
-                : null;
+    /** Writes a stop record if the group needs one, and then runs onRecorded, which must stop this replica if told true. */
+    void recordStop(Consumer<Boolean> onRecorded) {
+        new ConfirmerSelector(context, confirmerId -> {
+                    boolean hasRecord = confirmerId != GroupLog.NO_CONFIRMER
+                            && isInGroupHistory()
+                            && verifier.describeWait() == null;
+                    if (hasRecord) {
+                        log.setConfirmerId(confirmerId);
+                    }
+                    onRecorded.accept(hasRecord);
+                })
+                .probeVoters();
     }
 
     boolean isReplaying() {

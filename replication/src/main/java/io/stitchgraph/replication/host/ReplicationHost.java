@@ -189,11 +189,24 @@ public final class ReplicationHost {
     }
 
     /**
-     * Writes a stop record for each replica that its group needs for a majority, and stops those replicas. End the process
-     * once onDurable runs.
+     * Writes a stop record if the group needs its replica here for a majority, and then stops that replica. End the
+     * process once onDurable runs. The group must have no witness, which could verify a run that the confirmer misses.
      */
-    public void recordStop(Runnable onDurable) {
-        new StopRecorder(loop, replicas, () -> store.runWhenDurable(onDurable)).pollPeers();
+    public void recordStop(int groupId, Runnable onDurable) {
+        GroupReplica replica = replicas.get(groupId);
+        if (replica == null) {
+            onDurable.run();
+            return;
+        }
+        replica.recordStop(hasRecord -> {
+            if (hasRecord) {
+                replicas.remove(groupId);
+                replica.stop();
+                store.runWhenDurable(onDurable);
+            } else {
+                onDurable.run();
+            }
+        });
     }
 
     /** Stops the group's replica, if it was started, and keeps its log and checkpoint. It may be started again. */

@@ -54,7 +54,8 @@ import org.slf4j.LoggerFactory;
  * peer as its <em>confirmer</em>, and obliges every run that starts from this disk to claim a generation, with or without a
  * marker. A bare majority suffices for that claim if it includes the confirmer. Any two such majorities share the
  * confirmer, and each shares a peer with any sufficient evidence. So if one of them knows no later generation, no run has
- * voted or acknowledged since the stop, and the disk is current. The claim deletes the record.
+ * voted or acknowledged since the stop, and the disk is current. The claim deletes the record. A group with a
+ * witness must not use it, because a witness shares no peer with those majorities.
  *
  * <p>Evidence without a verified majority is wrong if several disks are old copies, so it raises the term as a {@link
  * Recovery}, which makes the next leader audit its log. A <em>witness</em> outside the group can stand in for the
