@@ -88,18 +88,20 @@ final class EdgeWriteChecker {
                         .distinct()
                         .toList();
         };
+        boolean isDone = load.state() == BulkLoad.State.DONE;
         for (long version : versions) {
             Optional<Edge> absentEdge = load.edges().stream()
                     .filter(edge -> !history.getExport(version).containsEdge(edge, version)
                             && !history.isBlocked(edge, version, version))
                     .findFirst();
-            if (absentEdge.isPresent() && load.state() == BulkLoad.State.DONE) {
+            if (absentEdge.isPresent() && isDone) {
                 findings.addViolation(
                         Rule.DURABILITY,
                         "lost edge of the load with version=%d: %s has %s in the final graph"
                                 .formatted(version, absentEdge.get(), history.getLifetimes(absentEdge.get())),
                         evidence);
-            } else if (absentEdge.isEmpty() && version > load.priorObservedVersion()) {
+            }
+            if ((isDone || absentEdge.isEmpty()) && version > load.priorObservedVersion()) {
                 load.edges().forEach(edge -> explainedAdditions.add(new Addition(edge, version)));
             }
         }
