@@ -2,7 +2,7 @@
 
 **Problem.** Edges are idempotent, bans are not: a late duplicate of a ban undoes a later unban.
 
-**Option 1: retry only after a definite "not appended" or "expired".** This was the starting design, with a window of ban states in the root. Three weaknesses, found by reasoning:
+**Option 1: retry only after a definite "not appended" or "expired".** This was the first design, with a window of ban states in the root. Three weaknesses, found by reasoning:
 
 - Every ban in flight to a failed leader ends in an error.
 - "Not appended" is not definite on a network that duplicates: a copy may have committed under the previous leader.
@@ -76,7 +76,7 @@ which waited for another of its keys and then took effect after its timeout. No 
 
 **Problem.** Release 0.5.0 ordered requests without `basedOnVersion` by their arrival, within a window of 250 ms. That took a timer on
 every HTTP thread, a PING on streams, parked writes and a cache of connections. It still let a proxy's delayed unban lift a newer ban,
-which [no server can detect](bug-abandoned-unban-undoes-ban.md), and it refused concurrent requests that had waited for 250 ms.
+which [no server can detect](bugs/abandoned-unban-undoes-ban.md), and it refused concurrent requests that had waited for 250 ms.
 
 **Decision.** An unban without a version is refused. An unban at V lifts only the bans that were requested up to V, and the shard compares
 those two versions in its own log. A ban without a version always applies. The one race that is left is a delayed ban after an unban,

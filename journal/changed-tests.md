@@ -25,11 +25,11 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `RestoreClusterIT`, the resumed export | A pipe wrote the checkpoint, because a truncated file is now refused at once | **Lost a case; restored.** `resumesAnInterruptedFileOfRelease030` stops a run from a file before its bans, and resumes it. |
 | `RestoredDisksTest`, the server that missed the audit | One refused read replaced the audit through that server, which now serves nothing | **Looser; tightened.** Writes, bans, and fresh, stale and pinned reads of every shard must be refused. |
 | `AbandonedHistoryTest.keepsFilesWhenAddedServerStartsLongBeforeRecovery` | The founders now ignore the added server's placement, so no replica stops | **Lost a case; restored.** In `AbandonedUpgradeTest.keepsFilesOfReplicasThatAbandonedPlacementStops` a server takes such a placement. If `ReplicaReleaser` deletes without a grant, that test fails and the old one passes. |
-| `StalledDiskTest.replacesDownServerWhileMoveWaitsForStalledDisk` | The second server stops when the disk stalls, and the assertions follow after 12 s instead of 30 s | The move now [ends](bug-move-waits-for-stalled-target.md) before 30 s. The assertions are the same. An independent check with a planted defect judged it as strict. |
+| `StalledDiskTest.replacesDownServerWhileMoveWaitsForStalledDisk` | The second server stops when the disk stalls, and the assertions follow after 12 s instead of 30 s | The move now [ends](bugs/move-waits-for-stalled-target.md) before 30 s. The assertions are the same. An independent check with a planted defect judged it as strict. |
 | `RootLeaderTest` | Adds a present server instead of removing an unknown one, which is now refused | **Lost a case; restored.** That refusal must wait for a commit too. |
 | `MajorityMonitor` | A contact may pass through one server | As strict: such frames do arrive now, the limit is the same, and a third of the seeds keep the old rule. It had no test; three cases now cover no routes, a paused intermediary and two intermediaries. |
 | `FaultInjector` | Tells `MajorityMonitor` of every automatic move | Seed 9104372 failed because the root had grown to five voters, and the monitor still counted three. An independent check confirmed that. A group is unwatched [only while it moves](#later-changes). A second check found that a planted defect fails the same 10 of 300 seeds as before, and that the other groups' timers were reset then, which they no longer are. |
-| `RecordingClient`, `BanChecker` | In even seeds the bans of one server share a connection, and the rule for abandoned requests exempts a predecessor there | Stricter than 0.4.0, whose workload the odd seeds keep. [The exemption](bug-pipelined-bans-refused.md) covers only requests that were sent earlier. An independent check agreed: a planted defect that ignores the sequence number fails 4 of 500 seeds, all even. |
+| `RecordingClient`, `BanChecker` | In even seeds the bans of one server share a connection, and the rule for abandoned requests exempts a predecessor there | Stricter than 0.4.0, whose workload the odd seeds keep. [The exemption](bugs/pipelined-bans-refused.md) covers only requests that were sent earlier. An independent check agreed: a planted defect that ignores the sequence number fails 4 of 500 seeds, all even. |
 | `BanChecker`, copies | Merged copies keep the connection of the first | An independent check found the oracle wrong in seeds 9501244 and 9504778, and a planted defect still fails the same 41 seeds. **Looser in one case; [tightened](#later-changes):** the first copy precedes a delayed request and fails, and a later one is acknowledged. |
 | `SimulatedDisk` | A slow disk reports the age of its calls | As strict: the random draws and every latency are the same, and a real disk reports that age too. |
 | `ScriptedCluster` | Drops forwarded frames | As strict: a scripted link fault would otherwise be bypassed. See below. |
@@ -81,7 +81,7 @@ predecessor, and either copy can have been the decision.
 | `RestoreClusterIT.resumesAnInterruptedFileOfRelease030` | Refuses `write-bans` instead of every call for bans, because `begin-bans` now precedes the edges. It still stops after the edges. |
 | `MisreadInputTest` | A header below a title of its own width now needs `--skip-lines`. That file is now two cases, with and without the option. This change followed the check. |
 | `WarmUpTest.preallocatesTheHeapAndFreesItAgain` | Waits up to 10 s for the JVM's total of allocated bytes, which once lacked the thread that had just been joined. The bound is the same, but other threads' allocations count for longer, which an independent check judged marginally looser. |
-| `BanRecordTest`, requests in flight | An export's ban now [replaces](bug-discarded-unban-beats-backup.md) an unban in flight without a later change. The old expectations hold for the opposite states. |
+| `BanRecordTest`, requests in flight | An export's ban now [replaces](bugs/discarded-unban-beats-backup.md) an unban in flight without a later change. The old expectations hold for the opposite states. |
 | `FullDiskIT.reportsDiskWithoutInodesAsFull` | Has 2,000 inodes instead of 1,000, for the new reserve. An independent check found that the reserve had made it looser: two planted defects passed. It now deletes the reserve and requires a waiting call, which detects one. The other, in which a waiting call does not count as a full disk, needs a quota, and has no test. |
 
 ## Before 0.4.0

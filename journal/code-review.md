@@ -168,4 +168,4 @@ reads. That case was not tested here.
 | Timeouts | The TLS handshake has Netty's 10 s for clients, and the connection's own timeout between servers. A close waits at most 3 s for `close_notify` to leave. Netty has no other timeout, so the stall and idle timeouts are ours. |
 | Identities | The client passes the host and sets the `HTTPS` algorithm. Between servers, the certificate's server id is checked before any frame is delivered. |
 
-A TLS client could not half-close, which is [fixed for TLS 1.3](bug-close-notify-drops-responses.md).
+A TLS client could not half-close, which is [fixed for TLS 1.3](bugs/close-notify-drops-responses.md).

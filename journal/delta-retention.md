@@ -2,7 +2,7 @@
 
 **Problem.** The root computes each shard's deltas but must not keep them: it would hold the whole graph. A replica that restarts or falls behind needs them from somewhere else.
 
-**Option 1: append the deltas to the shard's Raft log in lazy batches.** This was the starting design. The shard's log and checkpoint are then complete. It was rejected on paper, without a measurement, for three reasons:
+**Option 1: append the deltas to the shard's Raft log in lazy batches.** This was the first design. The shard's log and checkpoint are then complete. It was rejected on paper, without a measurement, for three reasons:
 
 - Each delta would be written twice on each replica (log, then checkpoint), and would share the log's `fdatasync` with the writes that clients wait for.
 - The label index would be part of the Raft snapshot. MicroRaft keeps the log since the last snapshot on the heap, so the log covers only seconds of full load. A replica that was away for longer would have to receive and rebuild its whole index, and by then it would be behind the next snapshot.

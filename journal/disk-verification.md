@@ -5,7 +5,7 @@ disk breaks that, and no library guards against it.
 
 ## Design
 
-The starting design had two mechanisms: catching up from a leader that a majority confirmed after the restart, and a
+The first design had two mechanisms: catching up from a leader that a majority confirmed after the restart, and a
 separate rule for restarting a whole cluster. They became one. The replica collects reports that echo its nonce, and
 the two cases differ only in how many reports are enough. The leader takes no part, so verification also works during
 an election.

@@ -7,7 +7,7 @@ The file format and the merge policy below were replaced by [packed files](edge-
 Each replica stores every distinct edge with its first version, off the critical path but on the same cores and disk.
 Three replicas that each take 800,000 edges/s should fit in 1.2 cores, which is 0.5 µs of CPU per edge with compaction
 included. Disk use must be at most 50 bytes per distinct edge (goal 25), also when most of the stream repeats. The
-starting design named RocksDB unless something measured better.
+first design named RocksDB unless something measured better.
 
 ## Method
 

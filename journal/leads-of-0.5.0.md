@@ -14,4 +14,4 @@ Independent model-run tests of 0.5.0 left these suspicions from reading the code
 | An unban is in flight at a second upgrade, after a return to 0.4.0 | It gives way to a backup of the first upgrade |
 
 One outage was seen once, and is unexplained. Each of three replicas had 16 or 512 damaged bytes in one run file, and all were killed during the repair. No peer answered the
-repairs, and the shard stayed down, also with e837ca8. The run had bulk loads, so it may be [a known limit](bug-damage-on-every-replica.md). Two other runs with that fault recovered.
+repairs, and the shard stayed down, also with e837ca8. The run had bulk loads, so it may be [a known limit](bugs/damage-on-every-replica.md). Two other runs with that fault recovered.

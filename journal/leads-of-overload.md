@@ -11,6 +11,6 @@ Independent model-run tests left these leads. Each was run on three servers that
 ## An import on slow disks
 
 An independent model-run test delayed each sync of three servers by 250, 100 and 100 ms, with two processors and a heap of 700 MiB each. An import then made no
-progress for up to 60 s and failed, with and without the [handover for slow checkpoints](bug-slow-leader-disk-stops-writes.md). Thread dumps at 100 ms showed a
+progress for up to 60 s and failed, with and without the [handover for slow checkpoints](bugs/slow-leader-disk-stops-writes.md). Thread dumps at 100 ms showed a
 background thread filling a log segment, which takes 64 syncs, so checkpoints waited. With 100 ms on all three, 4 million edges were imported in 187 s, with pauses of up to 10 s. docs/operations.md states that writes are slow or time out on a slow majority.
 This is a matter of speed, and was not changed.

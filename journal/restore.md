@@ -22,8 +22,8 @@ nodes only once. A false `finish-files` would end an incomplete restore, but the
 the admin token there would protect nothing. `end-restore` needs it because it is an operator's decision to accept wrong approvals.
 
 **Which files complete it.** A file's identity is in its last line, so `import` reads files twice. The newest version must have
-all its shards, and a second cluster's file is refused. [Ban states](bug-restore-keeps-other-bans.md) and
-[files of 0.3.0](bug-restore-ends-without-a-shard.md) have their own entries.
+all its shards, and a second cluster's file is refused. [Ban states](bugs/restore-keeps-other-bans.md) and
+[files of 0.3.0](bugs/restore-ends-without-a-shard.md) have their own entries.
 
 **Nodes that only a removed ban named.** 0.3.0 banned and unbanned them. With `basedOnVersion`, a run that dies between the
 two leaves a ban that the next run must take for an analyst's. `POST /v1/nodes` creates such a node in one step.

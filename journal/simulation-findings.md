@@ -170,4 +170,4 @@ of a busy host.
 
 At b3a8eb2, 1,499 of the seeds 3,000,000 to 3,001,499 passed. Seed 3,000,313 found a link to an edge run in the scratch directory of a replica that had been
 removed 60.01 s earlier. `LocalReplicas` deleted that directory after a fixed 60 s, and the check for leftover files waits just as long. So a moved replica's
-edges kept their disk space for a minute. It is now [deleted when the replica's work has ended](bug-scratch-files-deleted-by-timer.md).
+edges kept their disk space for a minute. It is now [deleted when the replica's work has ended](bugs/scratch-files-deleted-by-timer.md).

@@ -194,7 +194,7 @@ public final class Dispatcher {
 
     /**
      * A retry of an append is a probe, unless it goes to a new leader. Copies of the edges on a timer would make a slow
-     * leader slower, until no write completes (journal/bug-append-retries-stall-cluster.md).
+     * leader slower, until no write completes (journal/bugs/append-retries-stall-cluster.md).
      */
     private void sendAttempt(Pending pending, int targetId) {
         boolean isNewLeader = targetId != pending.payloadTargetId

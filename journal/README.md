@@ -1,0 +1,128 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code at the
+time of writing, so its class names may have changed since. [The manual](../README.md#documentation) describes the product as it is now.
+[`bugs/`](bugs) has one note for each fixed bug, with its cause and the attempts at it.
+
+## Stitching and labels
+
+- [The stitcher](stitcher.md)
+- [The label index](label-index.md)
+- [Throughput of the merge step](merge-throughput.md)
+- [Applying deltas](delta-application.md)
+- [Where a shard keeps its deltas](delta-retention.md)
+- [Delta history: one checksum per frame](delta-history-format.md)
+- [Starting from a snapshot of the labels](label-snapshots.md)
+- [Where the giant's past summaries are](heavy-summaries.md)
+- [Catching up on deltas while new nodes arrive](catch-up.md)
+- [Version gaps and component ids](version-gaps.md)
+
+## Writes and reads
+
+- [The short write path](write-path.md)
+- [The latency of a write with its check](latency.md)
+- [Confirming the version of a fresh read](read-version.md)
+- [Reading before the version is known](change-digest.md)
+- [Listing large components](listings.md)
+- [Making ban writes safe to retry](ban-fencing.md)
+- [Listing banned members after many unbans](ban-listing.md)
+- [Placeholder ids](placeholders.md)
+- [Frames in a large cluster](relay-pacing.md)
+- [Latency on 200 machines](large-cluster-latency.md)
+
+## Edge storage
+
+- [Edge store: our own sorted runs instead of RocksDB](edge-store.md)
+- [Edge store: packed files that merges replace one by one](edge-store-layout.md)
+- [Checkpoints, compaction and the log's latency](background-io.md)
+
+## Replication and recovery
+
+- [The Raft library](raft-library.md)
+- [One write-ahead log per server](shared-log.md)
+- [Writing and syncing the log](log-file-writes.md)
+- [Sending a returning replica what it missed](log-archive.md)
+- [Verifying a disk that may have gone back in time](disk-verification.md)
+- [The root as a witness, and the audit after a power loss](root-witness.md)
+- [Checking every new shard leader](leader-check.md)
+- [What a group may do after a forced verification](forced-verification.md)
+- [Damaged and misplaced files](damage-repair.md)
+- [Deadlines during a failover or a handover](fast-failover.md)
+- [Latency while a replica is copied](rebuild-latency.md)
+- [The time from a restart to service](restart-time.md)
+- [A cleanly stopped server returns without its marker](clean-stop.md)
+
+## Bulk loads and audits
+
+- [Bulk load on 200 machines](bulk-load.md)
+- [Operations and the upload of a bulk load](operations.md)
+- [Staged labels and the switch](staged-labels.md)
+- [Merging a bulk load with a graph that keeps changing](load-rounds.md)
+- [The re-stitch's merge algorithm](restitch-algorithm.md)
+- [Jobs and the audit's speed](restitch-jobs.md)
+
+## Running a cluster
+
+- [Which servers may connect](peer-admission.md)
+- [Connections between servers](peer-connections.md)
+- [Rebalancing after a server is added or removed](rebalancing.md)
+- [Server states and automatic replacement](server-monitor.md)
+- [Keeping work off slow servers](slow-servers.md)
+- [Starting and stopping a server](process-lifecycle.md)
+- [Many servers on one machine](shared-machines.md)
+- [Full disks, full memory and fixed limits](capacity-limits.md)
+- [One memory budget](memory-budget.md)
+- [Overload on real processes](overload.md)
+- [Bulk work yields to checks](bulk-queue.md)
+
+## Server process
+
+- [Server threads and CPU time on one machine](server-threads.md)
+- [HTTP threads and the handoff](http-threads.md)
+- [The HTTP hot path](http-hot-path.md)
+- [Ordering and admission in the HTTP layer](http-admission.md)
+- [Metrics that cost nothing until they are scraped](http-metrics.md)
+- [The server side of the streaming protocol](streaming-server.md)
+- [What stalls the event loops](loop-stalls.md)
+- [The CPU of an idle server](idle-servers.md)
+- [Cold starts](jit-warm-up.md)
+- [JVM options for servers](jvm-options.md)
+
+## Clients, import and backup
+
+- [The Java client's transport and failover](client-transport.md)
+- [The Java client's streams, routing and deadlines](client-routing.md)
+- [Parsing, header detection and resuming in import](import-parsing.md)
+- [Key columns and input formats in import](import-key-columns.md)
+- [A restore that is whole or refuses](restore.md)
+
+## Testing
+
+- [The design of the simulation](simulation-design.md)
+- [What the simulation found](simulation-findings.md)
+- [One set of history rules](history-oracle.md)
+- [Checking removals without an algorithm for splits](removal-oracle.md)
+- [The promises, and how a black box can check each](promise-checks.md)
+- [What the history checker found](history-findings.md)
+- [Packages and message-level tests](packages-and-message-tests.md)
+- [A graph whose answers have a closed form](synthetic-graph.md)
+- [A load generator for 160,000 requests a second](load-generator.md)
+- [What the benchmark drives, and where its code lives](benchmark-coverage.md)
+- [The test suite's time](test-suite-time.md)
+- [Changes to existing tests](changed-tests.md)
+- [What a review of the code found](code-review.md)
+
+## Measurements and leads of past releases
+
+- [The runs of release 0.1.0](performance-runs.md)
+- [The runs of release 0.3.0 on one machine](one-machine-runs.md)
+- [The runs of releases 0.2.0 and 0.3.0 on many machines](many-machine-runs.md)
+- [The real size](real-size.md)
+- [1,000 server processes](thousand-servers.md)
+- [Failover times of releases 0.1.0 to 0.3.0](failover-runs.md)
+- [The runs of the merge benchmark](merge-benchmark-runs.md)
+- [Times of the commands](command-runs.md)
+- [What the fixes of 0.5.0 cost](cost-of-fixes.md)
+- [The leads of 0.4.0](leads-of-0.4.0.md)
+- [Open leads of 0.5.0](leads-of-0.5.0.md)
+- [Leads on overloaded servers and links](leads-of-overload.md)
