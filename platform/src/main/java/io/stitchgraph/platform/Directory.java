@@ -32,6 +32,15 @@ public interface Directory {
     /** Renames a file or subdirectory atomically. An existing target file is replaced. */
     void renameEntry(String name, String newName);
 
+    /**
+     * Renames a file atomically and durably. It releases the space of the file that it replaces like {@link #deleteEntry},
+     * so that one must not be read afterwards.
+     */
+    default void replaceFile(String name, String newName) {
+        renameEntry(name, newName);
+        sync();
+    }
+
     /** Creates a hard link to the file name, with the same name, in target. */
     void linkFile(String name, Directory target);
 

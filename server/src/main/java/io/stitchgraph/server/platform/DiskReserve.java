@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -158,9 +159,9 @@ public final class DiskReserve {
         return reserve != null && (reserve.waitingCallCount.get() > 0 || reserve.inodeReserve.hasShortage());
     }
 
-    /** The JDK gives no error number, and the text of an error depends on the locale. */
+    /** A file system may report another error once it is full. */
     private boolean isOutOfSpace(UncheckedIOException failure) {
-        return FileErrors.isOutOfSpace(failure.getMessage())
+        return FileErrors.isOutOfSpace(Objects.requireNonNull(failure.getCause()))
                 || (directory.getTotalSpace() > 0 && directory.getUsableSpace() < STEP_BYTES);
     }
 

@@ -85,6 +85,14 @@ public final class FileDirectory implements Directory {
     }
 
     @Override
+    public void replaceFile(String name, String newName) {
+        Path target = path.resolve(newName);
+        FileCalls.runTreeWalk(
+                "replace", target, () -> SpaceReclaimer.removeName(target, () -> renameEntry(name, newName)));
+        sync();
+    }
+
+    @Override
     public void linkFile(String name, Directory target) {
         Path link = ((FileDirectory) target).path.resolve(name);
         FileCalls.callWithReserve("link", link, () -> Files.createLink(link, path.resolve(name)));

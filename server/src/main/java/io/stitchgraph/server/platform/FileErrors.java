@@ -5,7 +5,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Classifies the errors of file calls. The JDK gives no errno value, only its text in the process's locale. */
 final class FileErrors {
@@ -18,6 +17,9 @@ final class FileErrors {
 
     /** ENFILE and EMFILE. */
     private static final List<Integer> DESCRIPTOR_ERROR_NUMBERS = List.of(23, 24);
+
+    /** ENOSPC and Linux's EDQUOT. */
+    private static final List<Integer> SPACE_ERROR_NUMBERS = List.of(28, 122);
 
     /** Higher errno values differ between Linux and macOS. */
     private static final int MAX_PORTABLE_ERROR_NUMBER = 34;
@@ -34,8 +36,8 @@ final class FileErrors {
         return hasErrorNumber(failure, DESCRIPTOR_ERROR_NUMBERS);
     }
 
-    static boolean isOutOfSpace(@Nullable String message) {
-        return message != null && (message.contains("No space left") || message.contains("quota exceeded"));
+    static boolean isOutOfSpace(IOException failure) {
+        return hasErrorNumber(failure, SPACE_ERROR_NUMBERS);
     }
 
     /** Returns the error's text without the path. */

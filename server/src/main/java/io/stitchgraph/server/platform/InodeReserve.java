@@ -50,7 +50,7 @@ final class InodeReserve {
             }
             hasShortage = false;
         } catch (IOException failure) {
-            boolean isOutOfSpace = FileErrors.isOutOfSpace(failure.getMessage());
+            boolean isOutOfSpace = FileErrors.isOutOfSpace(failure);
             if (!isOutOfSpace || !hasShortage) {
                 LOGGER.warn("Cannot fill {}: {}", path, failure.getMessage());
             }

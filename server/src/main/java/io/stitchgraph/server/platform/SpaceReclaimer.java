@@ -43,19 +43,24 @@ final class SpaceReclaimer {
 
     /** Deletes a file, a symbolic link or an empty directory, if it exists. */
     static void deletePath(Path path) throws IOException {
+        removeName(path, () -> unlinkPath(path));
+    }
+
+    /** Runs removal, which takes the name path from its file, if there is one. */
+    static void removeName(Path path, Runnable removal) throws IOException {
         if (FileCalls.call(
                 "delete",
                 path,
                 () -> !Files.isRegularFile(path, NOFOLLOW_LINKS)
                         || Files.size(path) < STEP_BYTES
                         || !Files.getAttribute(path, "unix:nlink").equals(1))) {
-            unlinkPath(path);
+            removal.run();
             return;
         }
         long size = FileCalls.call("delete", path, () -> Files.size(path));
         FileChannel channel = FileCalls.call("delete", path, () -> FileChannel.open(path, StandardOpenOption.WRITE));
         try {
-            unlinkPath(path);
+            removal.run();
             // Otherwise a power loss could restore the name of a truncated file.
             FileDirectory.open(path.resolveSibling(".")).sync();
         } catch (RuntimeException failure) {

@@ -132,6 +132,34 @@ class FileDirectoryTest {
     }
 
     @Test
+    @Timeout(60)
+    void releasesBlocksOfReplacedFileGradually() throws InterruptedException {
+        Directory directory = FileDirectory.open(path);
+        CheckedFiles.writeFile(directory, "new", 1, new byte[3 * SpaceReclaimer.STEP_BYTES]);
+        directory.replaceFile("new", "snapshot");
+        CheckedFiles.writeFile(directory, "new", 1, new byte[7]);
+        try (DiskFile replaced = directory.openFile("snapshot")) {
+            directory.replaceFile("new", "snapshot");
+            while (replaced.getSize() > 0) {
+                Thread.sleep(1);
+            }
+        }
+        assertThat(directory.listNames()).containsExactly("snapshot");
+        assertThat(CheckedFiles.readFile(directory, "snapshot", 1).getRemaining())
+                .isEqualTo(7);
+    }
+
+    @Test
+    void keepsFileWhoseReplacementFails() {
+        Directory directory = FileDirectory.open(path);
+        byte[] content = new byte[3 * SpaceReclaimer.STEP_BYTES];
+        CheckedFiles.writeFile(directory, "snapshot", 1, content);
+        assertThatThrownBy(() -> directory.replaceFile("absent", "snapshot")).isInstanceOf(UncheckedIOException.class);
+        assertThat(CheckedFiles.readFile(directory, "snapshot", 1).getRemaining())
+                .isEqualTo(content.length);
+    }
+
+    @Test
     void namesOperationAndPathInFailure() {
         assertThatThrownBy(() -> FileDirectory.open(path).renameEntry("absent", "other"))
                 .isInstanceOf(UncheckedIOException.class)

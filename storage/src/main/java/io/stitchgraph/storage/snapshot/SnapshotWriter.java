@@ -71,8 +71,7 @@ public final class SnapshotWriter {
         format.writeFrame(output, fileBytes, Kind.HISTORY, history.encodeState());
         output.writeLong(historyPosition);
         flushOutput();
-        directory.renameEntry(TEMPORARY_FILE_NAME, SnapshotReader.FILE_NAME);
-        directory.sync();
+        directory.replaceFile(TEMPORARY_FILE_NAME, SnapshotReader.FILE_NAME);
     }
 
     public void abort() {
