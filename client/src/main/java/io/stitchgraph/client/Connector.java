@@ -88,7 +88,7 @@ final class Connector implements AutoCloseable {
                 isSecure(url) ? channel -> startTls(channel, server, isHttp2, onConnect, onFailure) : onConnect;
         resolverThreads.execute(() -> {
             try {
-                List<InetAddress> addresses = List.of(InetAddress.getAllByName(server.host()));
+                List<InetAddress> addresses = HostResolver.resolveHost(server.host());
                 loop.submit(() -> dialer.openChannel(loop.eventLoop, server, addresses, onOpen, onFailure));
             } catch (UnknownHostException e) {
                 loop.submit(() -> onFailure.accept(new IOException("cannot resolve host=" + server.host())));

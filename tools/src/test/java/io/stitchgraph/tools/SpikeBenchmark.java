@@ -154,8 +154,9 @@ public final class SpikeBenchmark implements Callable<Integer> {
     private double findCapacity() throws InterruptedException {
         int warmInterval = getInterval(System.nanoTime()) - (RAMP_SECONDS + 1) * INTERVALS_PER_SECOND;
         double rate = Math.max(100, 0.7 * getRate(new Step(warmInterval, RAMP_SECONDS), Count.IN_TIME));
+        double minLastRate = 2 * rate;
         double capacity = 0;
-        for (int overloadedCount = 0; overloadedCount < 3; rate *= RAMP_FACTOR) {
+        for (int overloadedCount = 0; overloadedCount < 3 || rate < minLastRate; rate *= RAMP_FACTOR) {
             Step step = runStep(rate, RAMP_SECONDS);
             TimeUnit.MILLISECONDS.sleep(timeoutMillis);
             double goodput = getRate(step, Count.IN_TIME);
