@@ -37,6 +37,11 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 12;
     }
 
+    /** Returns the sum of the outboxes of all shard replicas: the edges that have a version, and are not yet shipped. */
+    public long getOutboxBytes() {
+        return heapBytes / 16;
+    }
+
     /** Returns the allowance for the root's window, outside the heap. A larger window takes from the label indexes. */
     public long getWindowBytes() {
         return heapBytes / 8;

@@ -29,7 +29,7 @@ record ActivityReporter(ServerContext context, LocalReplicas replicas, JobRunner
     }
 
     private void addShardActivities(ShardReplica shard, Set<String> activities) {
-        shard.getReplica().addActivities(activities);
+        shard.addActivities(activities);
         if (!shard.getRecoveryPosition().isLoaded()) {
             activities.add("label restore");
         }

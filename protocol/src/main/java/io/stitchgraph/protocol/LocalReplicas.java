@@ -5,6 +5,7 @@ import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Membership;
 import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.MessageRouter;
@@ -60,6 +61,7 @@ final class LocalReplicas {
     private final ReplicationHost host;
     private final LabelResources labelResources;
     private final RootLink rootLink;
+    private final GroupCaller groupCaller;
     private final Directory historyDirectory;
     private final Directory scratchDirectory;
     private final PlacementFile placementFile;
@@ -84,12 +86,18 @@ final class LocalReplicas {
     private int startCount;
     private long stoppedElectionCount;
 
-    LocalReplicas(ServerContext context, Placement foundingPlacement, ReplicationHost host, RootLink rootLink) {
+    LocalReplicas(
+            ServerContext context,
+            Placement foundingPlacement,
+            ReplicationHost host,
+            RootLink rootLink,
+            GroupCaller groupCaller) {
         this.context = context;
         this.foundingPlacement = foundingPlacement;
         this.host = host;
         labelResources = new LabelResources(context);
         this.rootLink = rootLink;
+        this.groupCaller = groupCaller;
         Directory dataDirectory = context.platform().dataDirectory();
         dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
         scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
@@ -345,6 +353,7 @@ final class LocalReplicas {
                             labelResources,
                             groupId,
                             rootLink,
+                            groupCaller,
                             scratch,
                             history,
                             getHistoryWorker(groupId),

@@ -98,7 +98,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         gateway = new Gateway(context, rootLink, this);
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
-        replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
+        replicas = new LocalReplicas(context, foundingPlacement, host, rootLink, gateway.getGroupCaller());
         recoveryEpochsFilter = new RecoveryEpochsFilter(context, replicas);
         messenger.setFilter(recoveryEpochsFilter);
         catchUpBarrier = new CatchUpBarrier(context, replicas.getShards().values());
@@ -283,7 +283,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         for (ShardUpdate update : versionUpdate.shardUpdates()) {
             ShardReplica shard = findServingShard(update.shardId());
             if (shard != null) {
-                shard.handleUpdate(update);
+                shard.handleUpdate(update, versionUpdate.shipping());
             }
         }
     }

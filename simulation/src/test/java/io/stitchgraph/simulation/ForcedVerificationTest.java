@@ -145,7 +145,8 @@ class ForcedVerificationTest {
         script.runFor(Duration.ofSeconds(2));
         script.getServer(survivorId).crash();
         writeEdges(script, "lost", 3, gatewayId);
-        script.runFor(Duration.ofSeconds(hasRootDroppedOutcomes ? 3 : 0));
+        // The root keeps the deltas of a silent replica for 3 s, and then until the next statement of its leader.
+        script.runFor(Duration.ofSeconds(hasRootDroppedOutcomes ? 4 : 0));
         wipeServers(script, lostIds);
         startAndForce(script, replicaIds, lostIds.getFirst());
         restartServers(script, List.of(script.getLeaderId(ROOT)));

@@ -38,11 +38,12 @@ class RestoredDisksTest {
         List<Integer> oldIds = script.getFollowerIds(0);
         int newId = script.getLeaderId(0);
         writeToEveryShard(script, "kept");
+        String key = script.findKey("lost", 0);
+        Runnable relabelKey = script.prepareRelabeling(key, 1);
         script.runFor(Duration.ofSeconds(2));
         List<Runnable> rollbacks =
                 oldIds.stream().map(id -> script.getServer(id).createRollback()).toList();
-        String key = script.findKey("lost", 0);
-        script.writeEdge(gatewayId, script.findKey("source", 1), key);
+        relabelKey.run();
         script.runFor(Duration.ofSeconds(3));
         // The election commits an entry that the older disks lack and that the root's cut does not include.
         script.getServer(newId).crash();
@@ -151,15 +152,20 @@ class RestoredDisksTest {
         checkRefusal(script, script.sendEdge(lastId, "a", "b"), ROOT_LOSS);
     }
 
-    /** Without writes of its own, the shard's log is complete, and only its labels are too old. */
+    /** Without writes or shipments, the shard's log is complete, and only its labels are too old. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesShardThatIsOlderThanRoot(boolean hasLostWrites) {
         var script = new ScriptedCluster(1, 12, 2);
         int gatewayId = script.findServerOutside(0);
         writeToEveryShard(script, "kept");
+        Runnable relabelKey = script.prepareRelabeling(script.findKey("lost", 0), 1);
         Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, script.getReplicaIds(0));
-        script.writeEdge(gatewayId, script.findKey("source", hasLostWrites ? 0 : 1), script.findKey("lost", 0));
+        if (hasLostWrites) {
+            script.writeEdge(gatewayId, script.findKey("source", 0), script.findKey("lost", 0));
+        } else {
+            relabelKey.run();
+        }
         script.runFor(Duration.ofSeconds(3));
         restoreDisks(script, snapshots);
         script.runFor(AUDIT_DURATION);

@@ -127,10 +127,11 @@ class SalvageTest {
     void returnsEdgesOfShardThatLacksOnlyLabels() {
         startCluster(1);
         int survivorId = script.getLeaderId(0);
+        Runnable relabelKey = script.prepareRelabeling(script.findKey("target", 0), 1);
         writeEdges("last", 3);
-        script.runFor(Duration.ofMillis(100));
+        script.runFor(Duration.ofMillis(300));
         script.getServer(survivorId).losePower();
-        script.writeEdge(gatewayId, script.findKey("source", 1), script.findKey("target", 0));
+        relabelKey.run();
         forceSurvivor(survivorId, Duration.ofSeconds(5));
         script.runFor(Duration.ofSeconds(3));
 

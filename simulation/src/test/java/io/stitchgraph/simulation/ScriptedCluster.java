@@ -102,6 +102,20 @@ final class ScriptedCluster {
                 .version();
     }
 
+    /**
+     * Connects key to a component with a key of otherShardId. Returns a task that merges that component into a larger one,
+     * which changes the labels of key's shard and adds nothing to its log.
+     */
+    Runnable prepareRelabeling(String key, int otherShardId) {
+        int gatewayId = getLeaderId(otherShardId);
+        String neighbor = findKey("neighbor", otherShardId);
+        String hub = findKey("hub", otherShardId);
+        writeEdge(gatewayId, neighbor, key);
+        List.of("first", "second").forEach(type -> writeEdge(gatewayId, hub, findKey(type, otherShardId)));
+        runFor(Duration.ofSeconds(1));
+        return () -> writeEdge(gatewayId, hub, neighbor);
+    }
+
     Call<Components> sendFreshRead(int serverId, String key) {
         return client.readComponents(serverId, List.of(key), ReadMode.FRESH, DEFAULT_TIMEOUT_MILLIS);
     }

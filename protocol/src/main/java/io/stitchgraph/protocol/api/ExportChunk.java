@@ -48,7 +48,9 @@ public record ExportChunk(
         EDGES,
         NODES,
         BARE_NODES,
-        /** The only section of a salvage, whose items are not limited by the version of its chunks. */
+        /** The first section of a salvage: the shard's edges that their origins have not handed over. */
+        UNSHIPPED_EDGES,
+        /** The rest of a salvage. The items of both are not limited by the version of their chunks. */
         SALVAGE
     }
 

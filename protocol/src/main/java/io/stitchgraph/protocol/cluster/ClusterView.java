@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What this server believes about the cluster. All of it may be out of date. Owned by the event loop. */
@@ -47,6 +48,7 @@ public final class ClusterView {
     private Set<Integer> avoidedIds = Set.of();
     private RelayTopology relayTopology;
     private Placement placement;
+    private List<Integer> localShardIds = List.of();
     private RecoveryEpochs recoveryEpochs = RecoveryEpochs.INITIAL;
     private @Nullable String divergence;
     private @Nullable String permanentDivergence;
@@ -218,6 +220,10 @@ public final class ClusterView {
 
     public void setPlacement(Placement placement) {
         this.placement = placement;
+        localShardIds = IntStream.range(0, placement.shards().size())
+                .filter(shardId -> getHosts(shardId).contains(serverId))
+                .boxed()
+                .toList();
         applyExcludedServers();
         long hostCount = placement.servers().stream()
                 .map(ServerAddress::parsePeerHost)
@@ -291,6 +297,11 @@ public final class ClusterView {
         return placement.getGroup(groupId).hosts();
     }
 
+    /** Returns the shards of which this server hosts a replica, in id order. */
+    public List<Integer> getLocalShardIds() {
+        return localShardIds;
+    }
+
     /** Returns the last known leader, or the preferred one. */
     public int getLeader(int groupId) {
         return groupId == Placement.ROOT ? rootLeader : shardLeaders[groupId];
@@ -330,6 +341,11 @@ public final class ClusterView {
             return suspension.reason();
         }
         return groupId == Placement.ROOT ? getDivergence() : findSuspensionReason(Placement.ROOT, nowNanos);
+    }
+
+    /** Returns true if any group is waiting or read-only after a recovery. */
+    public boolean hasSuspendedGroup(long nowNanos) {
+        return suspensions.keySet().stream().anyMatch(groupId -> findSuspensionReason(groupId, nowNanos) != null);
     }
 
     public StreamMessage.Metadata getMetadata() {

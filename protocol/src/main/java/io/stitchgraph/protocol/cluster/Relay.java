@@ -40,6 +40,7 @@ final class Relay {
                     version,
                     List.of(),
                     Bytes.EMPTY,
+                    lastVersionUpdate.shipping(),
                     List.of());
             members.sendVersionUpdate(serverId, heartbeat, shardId -> {
                 ShardUpdate update = lastUpdates.get(shardId);

@@ -21,6 +21,7 @@ import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.RoutingWatch;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -125,6 +126,10 @@ public final class Gateway implements GraphService {
         return stageCalls;
     }
 
+    public GroupCaller getGroupCaller() {
+        return services.dispatcher();
+    }
+
     public void registerHandlers(MessageRouter router) {
         router.addHandler(CallResponse.class, services.dispatcher()::handleResponse);
         router.addHandler(ReadVersionMessage.class, services.readVersions()::handleMessage);
@@ -223,7 +228,7 @@ public final class Gateway implements GraphService {
 
     @Override
     public void startSalvage(int shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
-        startExportAt(ExportChunk.Section.SALVAGE, shardId, mode, timeoutMillis, callback);
+        startExportAt(ExportChunk.Section.UNSHIPPED_EDGES, shardId, mode, timeoutMillis, callback);
     }
 
     private void startExportAt(

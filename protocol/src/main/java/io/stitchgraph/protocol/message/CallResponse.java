@@ -23,7 +23,11 @@ public record CallResponse(long callId, Status status, long value, Bytes payload
         /** payload is a message for the client. */
         INVALID,
         /** The leader lacks the call that a probe named, and needs its edges. value is the probe's number. */
-        UNKNOWN_CALL
+        UNKNOWN_CALL,
+        /** The read waits for edges, which the group whose id is value has held up for a while. */
+        AWAITING_GROUP,
+        /** The write had no effect, because the outbox for the shard whose id is value is full. */
+        OUTBOX_FULL
     }
 
     /** Returns the answer to a write. latestVersion is where an expired one is resolved again. */

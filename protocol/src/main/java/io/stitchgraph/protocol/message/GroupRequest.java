@@ -22,6 +22,7 @@ public sealed interface GroupRequest extends Message
                 GroupRequest.ChangeRestore,
                 GroupRequest.ManageOperations,
                 GroupRequest.Probe,
+                Shipment,
                 BanGroupRequest,
                 StageRequest {
     /**
@@ -93,11 +94,17 @@ public sealed interface GroupRequest extends Message
             /** The nodes of the whole shard that have no edge and no ban change. */
             BARE_NODES,
             /** The {@link SalvagedWrites} of a suspended shard, from its leader. version is 0, and limit is ignored. */
-            SALVAGE
+            SALVAGE,
+            /** The edges that the shard's leader has yet to hand over to the shard whose id is label, for its salvage. */
+            UNSHIPPED_EDGES
         }
 
         public boolean listsMembers() {
             return kind == Kind.MEMBERS || kind == Kind.BANNED_MEMBERS;
+        }
+
+        public boolean isSalvage() {
+            return kind == Kind.SALVAGE || kind == Kind.UNSHIPPED_EDGES;
         }
 
         static Scan decode(ByteReader reader) {

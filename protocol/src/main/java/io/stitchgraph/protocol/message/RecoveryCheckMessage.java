@@ -112,9 +112,10 @@ public sealed interface RecoveryCheckMessage extends Message {
             long loggedCutIndex,
             long version,
             long lastBlockVersion,
-            int lastBlockChecksum) {
+            int lastBlockChecksum,
+            HandoverPositions handover) {
         public static ShardPosition createUnloaded(int shardId) {
-            return new ShardPosition(shardId, false, false, false, 0, 0, 0, 0);
+            return new ShardPosition(shardId, false, false, false, 0, 0, 0, 0, HandoverPositions.NONE);
         }
 
         static ShardPosition decode(ByteReader reader) {
@@ -126,7 +127,8 @@ public sealed interface RecoveryCheckMessage extends Message {
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readVarint(),
-                    reader.readInt());
+                    reader.readInt(),
+                    HandoverPositions.decode(reader));
         }
 
         void encode(ByteWriter writer) {
@@ -135,7 +137,7 @@ public sealed interface RecoveryCheckMessage extends Message {
                     .writeBoolean(isDiskStalled)
                     .writeBoolean(isLeader);
             writer.writeVarint(loggedCutIndex).writeVarint(version);
-            writer.writeVarint(lastBlockVersion).writeInt(lastBlockChecksum);
+            handover.encode(writer.writeVarint(lastBlockVersion).writeInt(lastBlockChecksum));
         }
     }
 }

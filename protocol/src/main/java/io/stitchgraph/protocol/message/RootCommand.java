@@ -120,6 +120,42 @@ public sealed interface RootCommand extends Message {
         }
     }
 
+    /**
+     * A shard leader's statement that it has handed over the edges of its entries up to cutIndex.
+     *
+     * @param completeVersion a version that has no entry of the shard after cutIndex
+     * @param laggingDestinations the destinations that lack some of those edges
+     */
+    record ShippingProgress(
+            int shardId, long cutIndex, long completeVersion, List<ShippingStatus.DestinationLimit> laggingDestinations)
+            implements RootCommand {
+        static ShippingProgress decode(ByteReader reader) {
+            return new ShippingProgress(
+                    reader.readVarint32(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readList(ShippingStatus.DestinationLimit::decode));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeVarint(cutIndex).writeVarint(completeVersion);
+            writer.writeList(laggingDestinations, ShippingStatus.DestinationLimit::encode);
+        }
+    }
+
+    /** Tells every origin, through the root's leader, that a read waits for the edges of version. It is not logged. */
+    record RequestShipping(long version) implements RootCommand {
+        static RequestShipping decode(ByteReader reader) {
+            return new RequestShipping(reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(version);
+        }
+    }
+
     /** A command that changes the {@code ClusterMetadata}. It takes effect before the reports of its entry. */
     sealed interface MetadataCommand extends RootCommand {}
 

@@ -70,6 +70,7 @@ public sealed interface StreamMessage extends Message {
             long version,
             List<HeavyUpdate> heavyUpdates,
             Bytes digest,
+            ShippingStatus shipping,
             List<ShardUpdate> shardUpdates)
             implements StreamMessage {
         static VersionUpdate decode(ByteReader reader) {
@@ -80,6 +81,7 @@ public sealed interface StreamMessage extends Message {
                     reader.readVarint(),
                     reader.readList(StreamMessage::decodeComponent),
                     Bytes.decode(reader),
+                    ShippingStatus.decode(reader),
                     reader.readList(ShardUpdate::decode));
         }
 
@@ -90,11 +92,13 @@ public sealed interface StreamMessage extends Message {
                     .writeVarint(previousVersion)
                     .writeVarint(version);
             digest.encode(writer.writeList(heavyUpdates, StreamMessage::encodeComponent));
+            shipping.encode(writer);
             writer.writeList(shardUpdates, ShardUpdate::encode);
         }
 
         public VersionUpdate withShardUpdates(List<ShardUpdate> updates) {
-            return new VersionUpdate(rootLeaderId, rootTerm, previousVersion, version, heavyUpdates, digest, updates);
+            return new VersionUpdate(
+                    rootLeaderId, rootTerm, previousVersion, version, heavyUpdates, digest, shipping, updates);
         }
     }
 

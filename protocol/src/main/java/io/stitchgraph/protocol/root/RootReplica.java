@@ -265,6 +265,10 @@ public final class RootReplica implements StateMachine {
                 && progress.shardId() < shardCount
                 && witness.admitProgress(progress)) {
             currentLeader.handleProgress(progress);
+        } else if (command instanceof RootCommand.ShippingProgress progress && progress.shardId() < shardCount) {
+            currentLeader.handleShippingProgress(progress);
+        } else if (command instanceof RootCommand.RequestShipping(long version)) {
+            currentLeader.requestShipping(version);
         }
     }
 

@@ -10,6 +10,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BanGroupRequest;
@@ -20,6 +21,8 @@ import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.Shipment;
+import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.placement.Placement;
@@ -37,6 +40,7 @@ import io.stitchgraph.protocol.shard.read.ShardScanner;
 import io.stitchgraph.protocol.shard.recovery.ShardRecoveryCheck;
 import io.stitchgraph.protocol.shard.recovery.ShardSupervisor;
 import io.stitchgraph.protocol.shard.recovery.WitnessClient;
+import io.stitchgraph.protocol.shard.shipping.EdgeReadBarrier;
 import io.stitchgraph.protocol.shard.stage.ShardStages;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
@@ -46,6 +50,7 @@ import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.RunRepairer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -66,12 +71,14 @@ public final class ShardReplica implements StateMachine {
     private final ServerContext context;
     private final int shardId;
     private final RootLink rootLink;
+    private final GroupCaller groupCaller;
     private final Scrubber scrubber;
     private final ShardLog log;
     private final DeltaFollower follower;
     private final Replica replica;
     private final EdgeComparison edgeComparison;
     private final ShardReader reader;
+    private final EdgeReadBarrier barrier;
     private final ShardScanner scanner;
     private final RankingScanner rankingScanner;
     private final WitnessClient witnessClient;
@@ -89,6 +96,7 @@ public final class ShardReplica implements StateMachine {
             LabelResources labelResources,
             int shardId,
             RootLink rootLink,
+            GroupCaller groupCaller,
             Directory scratchDirectory,
             Supplier<Directory> historyDirectory,
             Executor historyWorker,
@@ -99,6 +107,7 @@ public final class ShardReplica implements StateMachine {
         this.context = context;
         this.shardId = shardId;
         this.rootLink = rootLink;
+        this.groupCaller = groupCaller;
         log = new ShardLog(context, shardId, scratchDirectory, this::handleDamage, this::handleMismatch);
         follower = new DeltaFollower(
                 context,
@@ -119,8 +128,8 @@ public final class ShardReplica implements StateMachine {
             ShardReplica home = localShards.apply(homeShardId);
             return home == null ? null : home.reader;
         });
-        scanner = new ShardScanner(
-                context.view(), reader, follower, log, this::logAssignments, this::findSalvageSnapshot);
+        barrier = new EdgeReadBarrier(context, shardId, log, rootLink, this::logAssignments);
+        scanner = new ShardScanner(context, reader, follower, log, barrier, this::findSalvageSnapshot);
         rankingScanner = new RankingScanner(context, reader, follower);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         progressTask = new CoalescingTask(context, this::sendProgress);
@@ -142,7 +151,7 @@ public final class ShardReplica implements StateMachine {
 
     /** Returns the index for reads at version or before. Otherwise returns null, and fetches what the labels lack. */
     public @Nullable LabelIndex findIndex(long version) {
-        if (follower.hasApplied(version, false)) {
+        if (follower.hasApplied(version)) {
             return follower.getLabels().getIndex(version);
         }
         follower.waitForVersion(version, () -> {});
@@ -170,7 +179,7 @@ public final class ShardReplica implements StateMachine {
             return log.getEdgeStore().openSnapshot(version);
         }
         follower.waitForVersion(version, () -> {});
-        logAssignments();
+        barrier.requestVersion(version);
         return null;
     }
 
@@ -263,7 +272,16 @@ public final class ShardReplica implements StateMachine {
                 Long::sum);
         gauges.merge("edge_store_bytes", log.getDiskBytes(), Long::sum);
         gauges.merge("edge_index_bytes", log.getMemoryBytes(), Long::sum);
+        gauges.merge("outbox_bytes", log.getShipping().getOutbox().getByteCount(), Long::sum);
         gauges.merge("edge_backlog_bytes", log.getBacklogBytes(), Long::sum);
+    }
+
+    /** Adds the name of each kind of background work that is in progress. */
+    public void addActivities(Set<String> activities) {
+        replica.addActivities(activities);
+        if (leadership != null) {
+            leadership.leader().getShipping().addActivities(activities);
+        }
     }
 
     /** Runs onClosed once no disk work uses the scratch directory any more. */
@@ -289,14 +307,13 @@ public final class ShardReplica implements StateMachine {
     public void handleCall(Caller caller, GroupRequest groupRequest) {
         switch (groupRequest) {
             case GroupRequest.Lookup lookup -> reader.handleLookup(caller, lookup);
-            case GroupRequest.Scan scan
-            when scan.kind() == GroupRequest.Scan.Kind.SALVAGE && leadership != null && !isRootSuspended() ->
-                caller.sendInvalid("content=salvage needs a suspended shard, but shard=" + shardId + " accepts writes");
+            case GroupRequest.Scan scan when scan.isSalvage() -> handleSalvageScan(caller, scan);
             case GroupRequest.Scan scan -> scanner.handleScan(caller, scan);
             case GroupRequest.Append append -> runAsLeader(caller, leader -> leader.handleAppend(caller, append));
             case StageRequest call ->
                 runAsLeader(caller, leader -> leader.getStages().handleCall(caller, call));
             case BanGroupRequest write -> runAsLeader(caller, leader -> leader.handleBans(caller, write));
+            case Shipment shipment -> runAsLeader(caller, leader -> leader.handleShipment(caller, shipment));
             case GroupRequest.Probe probe -> runAsLeader(caller, leader -> leader.handleProbe(caller, probe));
             case GroupRequest.ChangePlacement _, GroupRequest.ChangeRestore _, GroupRequest.ManageOperations _ ->
                 caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
@@ -311,6 +328,15 @@ public final class ShardReplica implements StateMachine {
             leadership.leader().handleAssignments(update);
         }
         follower.handlePushedUpdate(update);
+    }
+
+    /** update and status are from one version update. */
+    public void handleUpdate(ShardUpdate update, ShippingStatus status) {
+        handleUpdate(update);
+        barrier.handleStatus(status, update.cutIndex());
+        if (leadership != null) {
+            leadership.leader().getShipping().handleStatus(status);
+        }
     }
 
     public void handleMessage(int senderId, ReplicaMessage message) {
@@ -381,7 +407,8 @@ public final class ShardReplica implements StateMachine {
                 log.getCutIndex(),
                 Math.max(labels.getVersion(), labels.getNewestBlock().version()),
                 labels.getNewestBlock().version(),
-                labels.getNewestBlock().computeChecksum());
+                labels.getNewestBlock().computeChecksum(),
+                log.getShipping().getPositions());
     }
 
     public void handleExclusionChange() {
@@ -394,6 +421,7 @@ public final class ShardReplica implements StateMachine {
     public void handleRootRouteChange() {
         if (leadership != null) {
             leadership.leader().restartReports();
+            leadership.leader().getShipping().resendProgress();
             leadership.supervisor().superviseSoon();
         } else if (recoveryCheck != null) {
             recoveryCheck.handleRootRouteChange();
@@ -422,7 +450,7 @@ public final class ShardReplica implements StateMachine {
         if (entry.isStage()) {
             follower.handleNewChunks();
         }
-        scanner.handleLogProgress();
+        barrier.handleLogProgress();
     }
 
     @Override
@@ -504,22 +532,34 @@ public final class ShardReplica implements StateMachine {
     }
 
     private SalvageScan.@Nullable Snapshot findSalvageSnapshot() {
-        boolean isLogTrusted =
-                recoveryCheck == null ? leadership != null : recoveryCheck.awaitsOnlyRoot() && isRootSuspended();
+        boolean isLogTrusted = recoveryCheck == null
+                ? leadership != null
+                : recoveryCheck.awaitsOnlyRoot()
+                        && context.view().findSuspensionReason(Placement.ROOT, context.getNanoTime()) != null;
         if (isLogTrusted && replica.isLeader()) {
             return new SalvageScan.Snapshot(replica.getTerm(), getVersion(), /* hasEveryBan= */ false);
         }
         return recoveryCheck != null && replica.isLeader() ? recoveryCheck.findSalvageSnapshot() : null;
     }
 
-    private boolean isRootSuspended() {
-        return context.view().findSuspensionReason(Placement.ROOT, context.getNanoTime()) != null;
+    /** Any shard can hold edges of a suspended one, or lack some that it has. Only a leader has all entries applied. */
+    private void handleSalvageScan(Caller caller, GroupRequest.Scan scan) {
+        boolean isOwnSalvage = scan.kind() == GroupRequest.Scan.Kind.SALVAGE || scan.label() == shardId;
+        if (!replica.isLeader()) {
+            ShardReader.refuse(caller);
+        } else if (isOwnSalvage && leadership != null && !context.view().hasSuspendedGroup(context.getNanoTime())) {
+            caller.sendInvalid(
+                    "content=salvage needs a suspended shard or root, but shard=" + shardId + " accepts writes");
+        } else {
+            scanner.handleScan(caller, scan);
+        }
     }
 
     private void startLeading() {
         stopLeading();
         leadership = new Leadership(
-                new ShardLeader(context, shardId, replica, log, follower, rootLink),
+                new ShardLeader(
+                        context, shardId, replica, log, follower, rootLink, groupCaller, barrier::getEdgeVersion),
                 new ShardSupervisor(context, shardId, replica, log, rootLink));
     }
 

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.StreamMessage.Subscribe;
 import io.stitchgraph.protocol.message.StreamMessage.VersionUpdate;
 import io.stitchgraph.protocol.placement.Placement;
@@ -104,6 +105,8 @@ final class RootLinkTest {
 
     private void receiveVersionUpdate(int senderId, long rootTerm) {
         server.runTask(() -> link.handleVersionUpdate(
-                senderId, new VersionUpdate(ROOT_LEADER_ID, rootTerm, 1, 2, List.of(), Bytes.EMPTY, List.of())));
+                senderId,
+                new VersionUpdate(
+                        ROOT_LEADER_ID, rootTerm, 1, 2, List.of(), Bytes.EMPTY, ShippingStatus.NONE, List.of())));
     }
 }

@@ -45,6 +45,9 @@ class MessageCodecTest {
             ShardUpdate.UNKNOWN_CUT,
             List.of(new DeltaBlock(9, new byte[] {4})),
             List.of(new VersionAssignment(1, 2, 3, 9)));
+    private static final List<ShippingStatus.DestinationLimit> LAGGING_DESTINATIONS =
+            List.of(new ShippingStatus.DestinationLimit(5, new ShippingStatus.Limit(2, 6)));
+
     private static final List<Message> MESSAGES = List.of(
             new Message.Replication(PAYLOAD),
             new CallRequest(1, 2, new GroupRequest.Probe(3)),
@@ -81,7 +84,30 @@ class MessageCodecTest {
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
             new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4, 5),
             new StreamMessage.VersionUpdate(
-                    1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),
+                    1,
+                    2,
+                    3,
+                    4,
+                    List.of(new HeavyUpdate(5, 6, 7)),
+                    Bytes.wrap(new byte[] {8}),
+                    new ShippingStatus(new ShippingStatus.Limit(3, 1), LAGGING_DESTINATIONS, 4),
+                    List.of(UPDATE)),
+            new CallRequest(1, 2, new Shipment(3, 4, new Shipment.Watermark(5, 6, 7), PAYLOAD)),
+            new RootCommand.ShippingProgress(1, 2, 3, LAGGING_DESTINATIONS),
+            new RootCommand.RequestShipping(4),
+            new RecoveryCheckMessage.Positions(
+                    1,
+                    2,
+                    List.of(new RecoveryCheckMessage.ShardPosition(
+                            3,
+                            true,
+                            false,
+                            true,
+                            4,
+                            5,
+                            6,
+                            -7,
+                            new HandoverPositions(List.of(new Shipment.Watermark(5, 6, 7)), List.of(8L), 9)))),
             new StreamMessage.ClusterOverview(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7)), 8),
             new RootCommand.ChangeOperation(new OperationChange.Claim(1, 2, 3, -4)),
             new CallRequest(

@@ -9,7 +9,7 @@ public interface Call {
     /** Returns true if no request waits for the response any more. */
     boolean isAbandoned();
 
-    /** Receives a response with the status OK or RESOLVE_AGAIN. */
+    /** Receives a response with the status OK, RESOLVE_AGAIN or OUTBOX_FULL. */
     void handleResponse(CallResponse response);
 
     void handleFailure(ErrorCode code, String message);

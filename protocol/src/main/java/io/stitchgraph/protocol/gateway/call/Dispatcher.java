@@ -7,11 +7,13 @@ import static io.stitchgraph.replication.Timeouts.UNAVAILABLE_NANOS;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
@@ -19,14 +21,17 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a replica that answers each call. A read goes to the nearest replica and is hedged to the next when that is
  * slow or refuses. A write goes to the believed leader and follows redirects. A group that makes no progress for 2 s
  * fails its calls as unavailable. Owned by the event loop.
  */
-public final class Dispatcher {
+public final class Dispatcher implements GroupCaller {
 
     private static final class Pending {
         final CallRequest request;
@@ -38,6 +43,8 @@ public final class Dispatcher {
         int attemptCount;
         int pauseCount;
         int targetId;
+        /** The group that holds up the call, which for a read of edges may be an origin or the root. */
+        int awaitedGroupId;
         /** The target of the last attempt that carried the operation instead of a probe. */
         int payloadTargetId = Replica.NO_LEADER;
         /** The attemptCount before that attempt. */
@@ -50,7 +57,7 @@ public final class Dispatcher {
         Pending(CallRequest request, Call call, long nowNanos) {
             this.request = request;
             this.call = call;
-            isForLeader = isAppend(request.groupRequest())
+            isForLeader = hasEdges(request.groupRequest())
                     || request.groupRequest() instanceof BanGroupRequest
                     || request.groupRequest() instanceof StageRequest
                     || request.groupRequest() instanceof GroupRequest.ChangeRestore
@@ -58,6 +65,7 @@ public final class Dispatcher {
                     || request.groupRequest() instanceof GroupRequest.ChangePlacement;
             startNanos = nowNanos;
             progressNanos = nowNanos;
+            awaitedGroupId = request.groupId();
         }
     }
 
@@ -89,6 +97,27 @@ public final class Dispatcher {
                 pending.isForLeader ? context.view().getLeader(groupId) : selector.chooseFirstReplica(groupId));
     }
 
+    @Override
+    public void callGroup(
+            int groupId, GroupRequest request, BooleanSupplier isAbandoned, Consumer<@Nullable CallResponse> onEnd) {
+        startCall(groupId, request, new Call() {
+            @Override
+            public boolean isAbandoned() {
+                return isAbandoned.getAsBoolean();
+            }
+
+            @Override
+            public void handleResponse(CallResponse response) {
+                onEnd.accept(response);
+            }
+
+            @Override
+            public void handleFailure(ErrorCode code, String message) {
+                onEnd.accept(null);
+            }
+        });
+    }
+
     public void handleDisconnect(int serverId) {
         retryNow(pending -> pending.targetId == serverId && pending.attemptCount == 1);
     }
@@ -100,7 +129,7 @@ public final class Dispatcher {
         }
         int groupId = pending.request.groupId();
         switch (response.status()) {
-            case OK, RESOLVE_AGAIN -> {
+            case OK, RESOLVE_AGAIN, OUTBOX_FULL -> {
                 pendingCalls.remove(response.callId());
                 updateRoutingState(pending, senderId);
                 pending.call.handleResponse(response);
@@ -111,6 +140,7 @@ public final class Dispatcher {
                     context.view().setLeader(groupId, senderId);
                 }
             }
+            case AWAITING_GROUP -> pending.awaitedGroupId = (int) response.value();
             case UNKNOWN_CALL -> {
                 // The answers to earlier probes predate the last copy of the edges.
                 if (response.value() > pending.payloadAttemptCount && !pending.call.isAbandoned()) {
@@ -146,8 +176,8 @@ public final class Dispatcher {
         return reason != null ? reason : describeGroup(groupId) + " has no reachable majority";
     }
 
-    private static boolean isAppend(GroupRequest groupRequest) {
-        return groupRequest instanceof GroupRequest.Append;
+    private static boolean hasEdges(GroupRequest groupRequest) {
+        return groupRequest instanceof GroupRequest.Append || groupRequest instanceof Shipment;
     }
 
     private static String describeGroup(int groupId) {
@@ -159,7 +189,7 @@ public final class Dispatcher {
         long nowNanos = context.getNanoTime();
         unavailableNanos.remove(groupId);
         if (pending.isForLeader) {
-            if (isAppend(pending.request.groupRequest()) && !pending.wasDisrupted) {
+            if (pending.request.groupRequest() instanceof GroupRequest.Append && !pending.wasDisrupted) {
                 hedges.addAppendSample(nowNanos - pending.startNanos);
             }
             return;
@@ -193,8 +223,8 @@ public final class Dispatcher {
     }
 
     /**
-     * A retry of an append is a probe, unless it goes to a new leader. Copies of the edges on a timer would make a slow
-     * leader slower, until no write completes (journal/bugs/append-retries-stall-cluster.md).
+     * A retry of an append or a shipment is a probe, unless it goes to a new leader. Copies of the edges on a timer would
+     * make a slow leader slower, until no write completes (journal/bugs/append-retries-stall-cluster.md).
      */
     private void sendAttempt(Pending pending, int targetId) {
         boolean isNewLeader = targetId != pending.payloadTargetId
@@ -202,7 +232,7 @@ public final class Dispatcher {
         sendAttempt(
                 pending,
                 targetId,
-                isAppend(pending.request.groupRequest()) && pending.attemptCount > 0 && !isNewLeader);
+                hasEdges(pending.request.groupRequest()) && pending.attemptCount > 0 && !isNewLeader);
     }
 
     private void sendAttempt(Pending pending, int targetId, boolean isProbe) {
@@ -272,8 +302,10 @@ public final class Dispatcher {
         if (pending.call.isAbandoned()) {
             pendingCalls.remove(pending.request.callId());
         } else if (nowNanos - pending.progressNanos > limitNanos && pending.attemptCount > hosts.size()) {
-            unavailableNanos.put(groupId, Long.valueOf(nowNanos));
-            failCall(pending, ErrorCode.UNAVAILABLE, describeUnavailable(groupId));
+            if (pending.awaitedGroupId == groupId) {
+                unavailableNanos.put(groupId, Long.valueOf(nowNanos));
+            }
+            failCall(pending, ErrorCode.UNAVAILABLE, describeUnavailable(pending.awaitedGroupId));
         } else if (pending.isForLeader) {
             // A leader that has gone silent cannot redirect, so every other attempt asks another replica.
             int leaderId = context.view().getLeader(groupId);

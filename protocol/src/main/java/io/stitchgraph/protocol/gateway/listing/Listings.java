@@ -113,15 +113,25 @@ public final class Listings {
             case EDGES -> GroupRequest.Scan.Kind.ALL_EDGES;
             case BARE_NODES -> GroupRequest.Scan.Kind.BARE_NODES;
             case NODES -> GroupRequest.Scan.Kind.ALL_NODES;
+            case UNSHIPPED_EDGES -> GroupRequest.Scan.Kind.UNSHIPPED_EDGES;
             case SALVAGE -> GroupRequest.Scan.Kind.SALVAGE;
         };
-        long version = kind == GroupRequest.Scan.Kind.SALVAGE ? 0 : position.version();
+        int shardId = position.shardId();
         var scan = new GroupRequest.Scan(
-                kind, Labels.NONE, version, position.shardPosition(), GroupRequest.Scan.MAX_LIMIT);
+                kind,
+                Labels.NONE,
+                kind == GroupRequest.Scan.Kind.SALVAGE ? 0 : position.version(),
+                position.shardPosition(),
+                GroupRequest.Scan.MAX_LIMIT);
+        if (kind == GroupRequest.Scan.Kind.UNSHIPPED_EDGES) {
+            OriginPosition origin = OriginPosition.decode(position);
+            scan = new GroupRequest.Scan(kind, shardId, 0, origin.logPosition(), scan.limit());
+            shardId = origin.originId();
+        }
         var slice = new ScanSlice(
                 services,
                 read,
-                position.shardId(),
+                shardId,
                 scan,
                 scan.limit(),
                 response -> read.finish(_ -> decodeChunk(position, response.payload())));
@@ -136,7 +146,7 @@ public final class Listings {
                 yield new ExportChunk(
                         version, List.of(), bans.items(), List.of(), List.of(), advance(position, bans.nextPosition()));
             }
-            case EDGES -> {
+            case EDGES, UNSHIPPED_EDGES -> {
                 Slice<VersionedEdge> edges = GroupRequest.Scan.decodeSlice(payload, VersionedEdge::decode);
                 yield new ExportChunk(
                         version,
@@ -187,12 +197,21 @@ public final class Listings {
         };
     }
 
-    private static ExportChunk.@Nullable Position advance(
-            ExportChunk.Position position, byte @Nullable [] shardPosition) {
+    private ExportChunk.@Nullable Position advance(ExportChunk.Position position, byte @Nullable [] shardPosition) {
         long version = position.version();
         int shardId = position.shardId();
         int lastShardId = position.lastShardId();
         Section section = position.section();
+        if (section == Section.UNSHIPPED_EDGES) {
+            byte[] next = OriginPosition.decode(position)
+                    .encodeNext(
+                            shardPosition,
+                            shardId,
+                            services.context().settings().shardCount());
+            return next == null
+                    ? new ExportChunk.Position(version, shardId, lastShardId, Section.SALVAGE, START)
+                    : new ExportChunk.Position(version, shardId, lastShardId, section, next);
+        }
         if (shardPosition != null) {
             return new ExportChunk.Position(version, shardId, lastShardId, section, shardPosition);
         }

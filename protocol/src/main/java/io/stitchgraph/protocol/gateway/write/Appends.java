@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.gateway.write;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.LookupResult;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Dispatcher;
@@ -41,6 +42,9 @@ final class Appends {
                 }
                 if (response.status() == CallResponse.Status.OK) {
                     listener.handleStored(response.value());
+                } else if (response.status() == CallResponse.Status.OUTBOX_FULL) {
+                    listener.getRequest()
+                            .fail(ErrorCode.RESOURCE_EXHAUSTED, "shard " + response.value() + " is overloaded");
                 } else {
                     listener.handleExpired(indexes.getInt(item), response.value());
                 }

@@ -77,6 +77,7 @@ public final class RootLeader {
 
     public void close() {
         appender.close();
+        versions.close();
         stages.close();
         maintenance.close();
     }
@@ -135,6 +136,18 @@ public final class RootLeader {
                                 - context.getNanoTime()));
             }
         }
+    }
+
+    public void handleShippingProgress(RootCommand.ShippingProgress progress) {
+        if (!appender.isQueueFull()
+                && progress.cutIndex() <= state.getBacklog(progress.shardId()).getCutIndex()
+                && state.getShipping().isChangedBy(progress)) {
+            enqueueCommand(progress);
+        }
+    }
+
+    public void requestShipping(long version) {
+        versions.requestShipping(Math.min(version, state.getVersion()));
     }
 
     public void handleRankingResult(RankingScan.Result result) {

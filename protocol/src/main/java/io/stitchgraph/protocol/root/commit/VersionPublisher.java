@@ -1,12 +1,16 @@
 package io.stitchgraph.protocol.root.commit;
 
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
 import io.stitchgraph.core.delta.ChangeDigest;
 import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.root.state.RootState;
@@ -20,10 +24,16 @@ final class VersionPublisher {
     /** A version with more deltas is part of a burst, in which a digest for every server would fill the leader's link. */
     private static final int MAX_DIGESTED_BYTES = 64 << 10;
 
+    /** How long a status that a read waits for may wait for a version update, before it takes frames of its own. */
+    private static final long SHIPPING_DELAY_NANOS = MILLISECOND;
+
     private final ServerContext context;
     private final RootState state;
     private final Publisher publisher;
     private final long term;
+    private final CoalescingTask shippingTask;
+    private long requestedVersion;
+    private ShippingStatus publishedShipping = ShippingStatus.NONE;
     private StreamMessage.Metadata publishedMetadata = StreamMessage.Metadata.UNKNOWN;
 
     VersionPublisher(ServerContext context, RootState state, Publisher publisher, long term) {
@@ -31,6 +41,11 @@ final class VersionPublisher {
         this.state = state;
         this.publisher = publisher;
         this.term = term;
+        shippingTask = new CoalescingTask(context, this::publishShipping);
+    }
+
+    void close() {
+        shippingTask.close();
     }
 
     void announceLeadership() {
@@ -48,11 +63,42 @@ final class VersionPublisher {
         publishMetadata();
         if (state.getVersion() > changes.previousVersion()
                 || !changes.shardUpdates().isEmpty()) {
+            publishedShipping = computeShipping();
             publisher.publishVersionUpdate(createVersionUpdate(changes), shardId -> {
                 ShardUpdate update = changes.shardUpdates().get(shardId);
                 return update == null ? createPosition(shardId) : update;
             });
+        } else if (isShippingAwaited()) {
+            scheduleShipping();
         }
+    }
+
+    /** Tells the origins that a read waits for the edges of version. */
+    void requestShipping(long version) {
+        if (version > requestedVersion) {
+            requestedVersion = version;
+            scheduleShipping();
+        }
+    }
+
+    private boolean isShippingAwaited() {
+        return publishedShipping.computeLowestVersion() < requestedVersion;
+    }
+
+    private void scheduleShipping() {
+        shippingTask.runWithin(SHIPPING_DELAY_NANOS + context.getTimeouts().batchNanos());
+    }
+
+    private void publishShipping() {
+        ShippingStatus status = computeShipping();
+        if (!status.equals(publishedShipping)) {
+            publishedShipping = status;
+            publisher.publishVersionUpdate(createHeartbeat(), this::createPosition);
+        }
+    }
+
+    private ShippingStatus computeShipping() {
+        return state.getShipping().computeStatus(state.getVersion(), requestedVersion);
     }
 
     /** Sends the metadata after each change, and again long before the copies stop covering the current version. */
@@ -71,7 +117,14 @@ final class VersionPublisher {
 
     private StreamMessage.VersionUpdate createHeartbeat() {
         return new StreamMessage.VersionUpdate(
-                context.serverId(), term, state.getVersion(), state.getVersion(), List.of(), Bytes.EMPTY, List.of());
+                context.serverId(),
+                term,
+                state.getVersion(),
+                state.getVersion(),
+                List.of(),
+                Bytes.EMPTY,
+                computeShipping(),
+                List.of());
     }
 
     private StreamMessage.VersionUpdate createVersionUpdate(RootState.Changes changes) {
@@ -97,6 +150,7 @@ final class VersionPublisher {
                 state.getVersion(),
                 changes.heavyUpdates(),
                 digest,
+                publishedShipping,
                 List.of());
     }
 

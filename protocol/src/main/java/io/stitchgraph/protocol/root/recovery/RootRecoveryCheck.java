@@ -60,6 +60,9 @@ public final class RootRecoveryCheck {
     /** The newest version that is known to have committed before the recovery. */
     private long readableVersion;
 
+    /** The newest version whose edges the leader of each shard has received. None is shipped during the check. */
+    private final Map<Integer, Long> edgeVersionsByShard = new TreeMap<>();
+
     private boolean hasFailed;
 
     /** @param onPassed is called in each round from the first that passes until {@link #close} */
@@ -119,13 +122,11 @@ public final class RootRecoveryCheck {
             readableVersion = Math.max(readableVersion, position.version());
             if (position.isLeader()) {
                 pendingShardIds.remove(position.shardId());
+                edgeVersionsByShard.put(position.shardId(), position.handover().edgeVersion());
             }
             if (!position.isLoaded() && !position.isDiskStalled()) {
                 pendingServers.put(serverId, getSilenceRoundCount());
             }
-            // Edge listings at pinned versions need the cut and the assignments, and no stream carries them yet.
-            context.send(
-                    serverId, state.getBacklog(position.shardId()).createAssignmentUpdate(getCertainVersion(state)));
         }
     }
 
@@ -148,6 +149,7 @@ public final class RootRecoveryCheck {
         ShardBacklog backlog = state.getBacklog(position.shardId());
         return position.version() <= state.getVersion()
                 && (!position.isLeader() || backlog.canContinueFrom(position.loggedCutIndex()))
+                && HandoverCheck.isInHistory(position.handover(), state)
                 && backlog.matchesLastBlock(
                         position.version(), position.lastBlockVersion(), position.lastBlockChecksum());
     }
@@ -189,7 +191,7 @@ public final class RootRecoveryCheck {
                 ? "the root group lost versions in a forced verification and is read-only;"
                 : "the root group lacks versions that another server has seen, so its disks are older copies, and it is"
                         + " read-only; restore every disk from one moment, or";
-        long certainVersion = getCertainVersion(state);
+        long certainVersion = edgeVersionsByShard.values().stream().reduce(getCertainVersion(state), Math::min);
         return certainVersion == 0
                 ? loss
                         + " export each shard with content=salvage, because no version with edges is certain, at version=0"

@@ -52,7 +52,8 @@ public final class RootState {
             List<ShardBacklog> backlogs,
             Placement placement,
             long version,
-            MetadataState metadata) {}
+            MetadataState metadata,
+            ShippingTable shipping) {}
 
     private record StitchedEntry(EntryStitcher.Result result, StitchResult effects) {}
 
@@ -63,6 +64,7 @@ public final class RootState {
     private final EntryStitcher entryStitcher;
     private final List<ShardBacklog> backlogs;
     private final MetadataState metadata;
+    private final ShippingTable shipping;
     private final ArrayDeque<VersionBuffer> idleBuffers = new ArrayDeque<>();
     private Placement placement;
     private long version;
@@ -78,6 +80,7 @@ public final class RootState {
         stitcher = stored.stitcher();
         backlogs = stored.backlogs();
         metadata = stored.metadata();
+        shipping = stored.shipping();
         placement = stored.placement();
         version = stored.version();
         entryStitcher = new EntryStitcher(stitcher, backlogs, version, metadata.getOperations(), metadata.getStage());
@@ -94,6 +97,10 @@ public final class RootState {
 
     public Placement getPlacement() {
         return placement;
+    }
+
+    public ShippingTable getShipping() {
+        return shipping;
     }
 
     public long getVersion() {
@@ -204,9 +211,10 @@ public final class RootState {
                 }
                 case RootCommand.ShardProgress progress ->
                     getBacklog(progress.shardId()).trim(progress.retainedVersion(), progress.loggedCutIndex());
+                case RootCommand.ShippingProgress progress -> shipping.applyProgress(progress);
                 case RootCommand.SetPlacement change -> placement = change.placement();
                 case RootCommand.ChangeOperation _ -> operationChangeCount++;
-                case RootCommand.MetadataCommand _, RootCommand.ChangeStage _ -> {}
+                case RootCommand.MetadataCommand _, RootCommand.ChangeStage _, RootCommand.RequestShipping _ -> {}
             }
         }
         List<ShardDeltas> shardDeltas = effects.shardDeltas();
@@ -234,6 +242,7 @@ public final class RootState {
             context.addCount(
                     Counter.EXPIRED_REPORTS, report.resolvedVersion() == RootCommand.Report.NO_VERSION ? 0 : 1);
         } else {
+            shipping.addAssignment(report.shardId(), assignment);
             context.addCount(Counter.ROOT_CHANGE_BYTES, report.changes().length());
         }
     }

@@ -30,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  * event loop, and all file access on one serial worker.
  */
 public final class RootStorage {
-    private static final int FORMAT_VERSION = 1;
+    /** Format 1 has no {@link ShippingTable}. */
+    private static final int FORMAT_VERSION = 2;
+
+    private static final int GAPS_FORMAT_VERSION = 1;
 
     /** From this version a spill file begins with its own name, so that no other file can pass for it. */
     private static final int SPILL_FORMAT_VERSION = 2;
@@ -90,6 +93,7 @@ public final class RootStorage {
         var header = new ByteWriter().writeVarint(state.getVersion());
         state.getPlacement().encode(header);
         var metadata = new ByteWriter();
+        state.getShipping().encode(metadata);
         state.encodeMetadata(metadata);
         long uniqueId = context.platform().random().nextLong();
         return (target, onDurable) -> context.runOnWorker(
@@ -165,14 +169,18 @@ public final class RootStorage {
                 backlogs,
                 foundingPlacement,
                 0,
-                new MetadataState(List.of(), 0, stitcher.copyLabelSequences()));
+                new MetadataState(List.of(), 0, stitcher.copyLabelSequences()),
+                ShippingTable.create(backlogs));
     }
 
     private RootState.Stored readState(Directory checkpoint) {
-        ByteReader reader = CheckedFiles.readFile(checkpoint, STATE_FILE, FORMAT_VERSION);
+        CheckedFiles.Content content = CheckedFiles.readFile(checkpoint, STATE_FILE, 1, FORMAT_VERSION);
+        ByteReader reader = content.reader();
         long version = reader.readVarint();
         Placement placement = Placement.decode(reader);
         List<ShardBacklog> backlogs = reader.readList(ShardBacklog::decode);
+        ShippingTable shipping =
+                content.formatVersion() > 1 ? ShippingTable.decode(reader) : ShippingTable.create(backlogs);
         for (String name : listSpillFileNames(backlogs)) {
             openSpillFile(checkpoint, name);
             checkpoint.linkFile(name, scratchDirectory);
@@ -185,17 +193,19 @@ public final class RootStorage {
                 settings.heavyThreshold(),
                 context.platform().memory());
         if (reader.hasRemaining()) {
-            return new RootState.Stored(stitcher, backlogs, placement, version, MetadataState.decode(reader));
+            return new RootState.Stored(stitcher, backlogs, placement, version, MetadataState.decode(reader), shipping);
         }
         List<VersionGap> gaps = version < FIRST_GAP_VERSION
                 ? List.of()
-                : CheckedFiles.readFile(checkpoint, GAPS_FILE, FORMAT_VERSION).readList(VersionGap::decode);
+                : CheckedFiles.readFile(checkpoint, GAPS_FILE, GAPS_FORMAT_VERSION)
+                        .readList(VersionGap::decode);
         return new RootState.Stored(
                 stitcher,
                 backlogs,
                 placement,
                 version,
-                new MetadataState(gaps, version, stitcher.copyLabelSequences()));
+                new MetadataState(gaps, version, stitcher.copyLabelSequences()),
+                shipping);
     }
 
     private Map<Integer, ShardBacklog.SpillFile> spillLargeBacklogs(List<ShardBacklog> backlogs, long uniqueId) {

@@ -82,17 +82,9 @@ public final class ShardBacklog {
         return createUpdate(version, cutIndex, List.of(), List.of());
     }
 
-    /** Returns an update without deltas: the cut at version, and the assignments up to it that have not been dropped. */
+    /** Returns an update without deltas: the cut, and the assignments that have not been dropped. version is the root's. */
     public ShardUpdate createAssignmentUpdate(long version) {
-        List<VersionAssignment> prefix = assignments.stream()
-                .takeWhile(assignment -> assignment.version() <= version)
-                .toList();
-        long prefixCutIndex = assignments.stream()
-                .skip(prefix.size())
-                .mapToLong(VersionAssignment::fromIndex)
-                .findFirst()
-                .orElse(cutIndex);
-        return new ShardUpdate(shardId, version, version, prefixCutIndex, List.of(), prefix);
+        return new ShardUpdate(shardId, version, version, cutIndex, List.of(), List.copyOf(assignments));
     }
 
     /** Returns false if loggedCutIndex is beyond the cut, or inside the range of an assignment. */

@@ -64,9 +64,6 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     private final Map<Integer, DeltaSources.Fetch> unansweredFetches = new HashMap<>();
 
     private ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-    private long cutIndex;
-    /** cutIndex is at least the shard's cut at this version. */
-    private long cutVersion;
     /** The last block at the time when this replica first reached the head of the stream. */
     private long firstCurrentBlockVersion = NEVER_CURRENT;
 
@@ -161,10 +158,6 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
         return labels;
     }
 
-    public long getCutIndex() {
-        return cutIndex;
-    }
-
     /** Returns true if the labels are known to be behind, so that another replica should answer. */
     public boolean isBehind() {
         return !labels.isLoaded()
@@ -190,8 +183,8 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
                 && !comparison.isUnconfirmed();
     }
 
-    public boolean hasApplied(long version, boolean needsCut) {
-        return labels.isLoaded() && labels.getVersion() >= version && (!needsCut || cutVersion >= version);
+    public boolean hasApplied(long version) {
+        return labels.isLoaded() && labels.getVersion() >= version;
     }
 
     /** Runs task after the next progress that reaches version, or never: the caller's gateway asks again. */
@@ -307,10 +300,6 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     }
 
     private boolean applyUpdate(ShardUpdate update) {
-        if (update.cutIndex() != ShardUpdate.UNKNOWN_CUT) {
-            cutIndex = Math.max(cutIndex, update.cutIndex());
-            cutVersion = Math.max(cutVersion, update.version());
-        }
         return resources.deltaBudget().hasCapacity(labels.getUnsyncedBytes())
                 && !comparison.isUnconfirmed()
                 && guard.admitUpdate(update)

@@ -264,7 +264,7 @@ final class BanQueue {
         if (version == 0) {
             return true;
         }
-        if (!follower.hasApplied(version, false)) {
+        if (!follower.hasApplied(version)) {
             follower.waitForVersion(version, roundTask::runSoon);
             return false;
         }

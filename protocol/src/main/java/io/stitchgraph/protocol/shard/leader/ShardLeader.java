@@ -5,6 +5,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.EntryPipeline;
+import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -15,11 +16,14 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
 import io.stitchgraph.protocol.shard.log.ShardEntry;
 import io.stitchgraph.protocol.shard.log.ShardLog;
+import io.stitchgraph.protocol.shard.log.ShippingRecords;
+import io.stitchgraph.protocol.shard.shipping.ShippingLeader;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayDeque;
@@ -28,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -76,6 +81,7 @@ public final class ShardLeader {
 
     private final BanQueue banQueue;
     private final StageLeader stages;
+    private final ShippingLeader shipping;
 
     // A write moves through these in order.
     private final ArrayDeque<Write> queuedWrites = new ArrayDeque<>();
@@ -109,7 +115,9 @@ public final class ShardLeader {
             Replica replica,
             ShardLog log,
             DeltaFollower follower,
-            RootLink rootLink) {
+            RootLink rootLink,
+            GroupCaller groupCaller,
+            LongSupplier edgeVersion) {
         this.context = context;
         this.shardId = shardId;
         this.replica = replica;
@@ -122,6 +130,7 @@ public final class ShardLeader {
         reportTimeout = new CoalescingTask(context, this::checkReportTimeout);
         banQueue = new BanQueue(context, log, follower, rootLink, this::queueWrite);
         stages = new StageLeader(context, shardId, replica, log, follower);
+        shipping = new ShippingLeader(context, shardId, log, rootLink, groupCaller, edgeVersion, appendTask::runSoon);
         cutIndex = log.getCutIndex();
         log.getUnversionedEntries()
                 .forEach(entry -> unreported.addLast(new Committed(entry, List.of(), context.getNanoTime())));
@@ -134,6 +143,10 @@ public final class ShardLeader {
         return stages;
     }
 
+    public ShippingLeader getShipping() {
+        return shipping;
+    }
+
     public long getTerm() {
         return term;
     }
@@ -144,6 +157,7 @@ public final class ShardLeader {
         reportTask.close();
         reportTimeout.close();
         stages.close();
+        shipping.close(replica.getLeaderId());
         banQueue.close().forEach(caller -> caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId()));
         Stream.of(
                         reported.stream().flatMap(committed -> committed.writes().stream()),
@@ -156,7 +170,16 @@ public final class ShardLeader {
 
     public void handleAppend(Caller caller, GroupRequest.Append append) {
         if (admitCall(caller)) {
-            queueWrite(caller, append.batch());
+            shipping.findFullDestination(append.batch().edges())
+                    .ifPresentOrElse(
+                            destinationId -> caller.sendStatus(CallResponse.Status.OUTBOX_FULL, destinationId),
+                            () -> queueWrite(caller, append.batch()));
+        }
+    }
+
+    public void handleShipment(Caller caller, Shipment shipment) {
+        if (admitCall(caller) && admitStoreWrite(caller)) {
+            shipping.receiveShipment(caller, shipment);
         }
     }
 
@@ -167,7 +190,8 @@ public final class ShardLeader {
     }
 
     public void handleBans(Caller caller, BanGroupRequest write) {
-        if ((banQueue.containsWrite(write.writeId()) && !rootLink.isRootUnavailable()) || admitCall(caller)) {
+        if ((banQueue.containsWrite(write.writeId()) && !rootLink.isRootUnavailable())
+                || (admitCall(caller) && admitStoreWrite(caller))) {
             banQueue.submitWrite(caller, write);
             logAssignments();
         }
@@ -184,11 +208,12 @@ public final class ShardLeader {
         List<Write> writes = entriesInFlight.removeFirst();
         pipeline.recordCommit();
         banQueue.handleCommitted(entry);
-        if (!writes.isEmpty()) {
+        shipping.handleCommitted(entry);
+        if (entry.needsReport()) {
             unreported.addLast(new Committed(entry, writes, context.getNanoTime()));
             reportTask.runSoon();
         }
-        if (!queuedWrites.isEmpty()) {
+        if (!queuedWrites.isEmpty() || shipping.needsEntry()) {
             appendTask.runSoon();
         } else if (!unloggedAssignments.isEmpty()) {
             scheduleAssignmentEntry();
@@ -222,6 +247,7 @@ public final class ShardLeader {
         } while (committed.entry().index() < assignment.toIndex());
         cutIndex = assignment.toIndex();
         stages.handleCut(cutIndex);
+        shipping.handleCut(cutIndex);
         if (cutIndex < firstReportEndIndex) {
             restartReports();
         }
@@ -254,15 +280,24 @@ public final class ShardLeader {
     private boolean admitCall(Caller caller) {
         if (rootLink.isRootUnavailable()) {
             caller.sendStatus(CallResponse.Status.ROOT_UNAVAILABLE, 0);
-        } else if (pendingCallers.contains(caller)) {
+        } else if (pendingCallers.contains(caller) || shipping.containsCall(caller)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
-        } else if (queuedBytes + banQueue.getQueuedBytes() + log.getUnversionedBytes() > context.getMaxQueueBytes()
-                || log.getBacklogBytes() > MAX_EDGE_BACKLOG_BYTES) {
+        } else if (queuedBytes + banQueue.getQueuedBytes() + shipping.getQueuedBytes() + log.getUnversionedBytes()
+                > context.getMaxQueueBytes()) {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
         } else {
             return true;
         }
         return false;
+    }
+
+    /** Like {@link #admitCall}, for a call that adds to this shard's stores. */
+    private boolean admitStoreWrite(Caller caller) {
+        boolean hasCapacity = log.getBacklogBytes() <= MAX_EDGE_BACKLOG_BYTES;
+        if (!hasCapacity) {
+            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
+        }
+        return hasCapacity;
     }
 
     private void queueWrite(Caller caller, WriteBatch batch) {
@@ -272,9 +307,9 @@ public final class ShardLeader {
         appendTask.runSoon();
     }
 
-    /** The next round of ban writes waits for the assignments. */
+    /** The next round of ban writes waits for the assignments, and so does a requested round of shipments. */
     private void scheduleAssignmentEntry() {
-        if (banQueue.isEmpty()) {
+        if (banQueue.isEmpty() && !shipping.isRequested()) {
             appendTask.runWithin(context.getTimeouts().extendTimeout(ASSIGNMENT_DELAY_NANOS));
         } else {
             appendTask.runSoon();
@@ -295,7 +330,10 @@ public final class ShardLeader {
     private void appendEntry() {
         // The ban checks are only valid in this term, and the notice of a newer term may still be on its way.
         if (!pipeline.hasCapacity()
-                || (queuedWrites.isEmpty() && unloggedAssignments.isEmpty() && !isAuditUnlogged)
+                || (queuedWrites.isEmpty()
+                        && unloggedAssignments.isEmpty()
+                        && !shipping.needsEntry()
+                        && !isAuditUnlogged)
                 || replica.getTerm() != term) {
             return;
         }
@@ -308,8 +346,10 @@ public final class ShardLeader {
                 break;
             }
         }
-        if (replica.appendEntry(ShardEntry.encodeBytes(unloggedAssignments, hasCompleteVersions, batches))
-                == Replica.NOT_APPENDED) {
+        ShippingRecords records = shipping.createRecords(TARGET_ENTRY_BYTES);
+        long index =
+                replica.appendEntry(ShardEntry.encodeBytes(unloggedAssignments, hasCompleteVersions, batches, records));
+        if (index == Replica.NOT_APPENDED) {
             appendTask.runWithin(2 * MILLISECOND);
             return;
         }
@@ -318,6 +358,7 @@ public final class ShardLeader {
             writes.add(queuedWrites.removeFirst());
         }
         entriesInFlight.addLast(writes);
+        shipping.markAppended(records, index);
         pipeline.recordAppend();
         queuedBytes -= byteCount;
         unloggedAssignments.clear();
@@ -332,7 +373,8 @@ public final class ShardLeader {
             long fromIndex =
                     reported.isEmpty() ? cutIndex : reported.getLast().entry().index();
             boolean isStage = unreported.getFirst().entry().isStage();
-            long resolvedVersion = isStage ? RootCommand.Report.NO_VERSION : WriteBatch.NO_LOOKUPS;
+            long resolvedVersion = WriteBatch.NO_LOOKUPS;
+            boolean hasWrites = false;
             var changes = new ByteWriter(256);
             do {
                 Committed committed = unreported.removeFirst();
@@ -340,6 +382,7 @@ public final class ShardLeader {
                 for (WriteBatch batch : committed.entry().batches()) {
                     resolvedVersion = Math.min(resolvedVersion, batch.resolvedVersion());
                     batch.changes().appendTo(changes);
+                    hasWrites = true;
                 }
             } while (!unreported.isEmpty()
                     && unreported.getFirst().entry().isStage() == isStage
@@ -355,7 +398,7 @@ public final class ShardLeader {
                     fromIndex,
                     last.index(),
                     last.term(),
-                    resolvedVersion,
+                    hasWrites ? resolvedVersion : RootCommand.Report.NO_VERSION,
                     Bytes.wrap(changes)));
             reportTimeout.runWithin(context.getTimeouts().extendTimeout(REPORT_TIMEOUT_NANOS));
         }

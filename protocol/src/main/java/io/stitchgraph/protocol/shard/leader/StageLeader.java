@@ -90,9 +90,7 @@ public final class StageLeader {
         this.follower = follower;
         stages = log.getStages();
         term = replica.getTerm();
-        long replicaCount = context.view().getPlacement().shards().stream()
-                .filter(shard -> shard.hosts().contains(context.serverId()))
-                .count();
+        int replicaCount = context.view().getLocalShardIds().size();
         maxQueuedBytes = Math.min(
                 context.getMaxQueueBytes() / QUEUE_DIVISOR,
                 context.platform().memory().getMaxHeapBytes() / HEAP_DIVISOR / Math.max(1, replicaCount));

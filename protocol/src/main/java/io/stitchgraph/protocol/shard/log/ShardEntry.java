@@ -8,8 +8,9 @@ import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.message.WriteBatch;
 import java.util.List;
 
-/** One entry of a shard's Raft log: the root's assignments for earlier entries, and new writes. A <em>stage entry</em> has
- * stage records instead of both.
+/**
+ * One entry of a shard's Raft log: the root's assignments for earlier entries, new writes, and shipping records. A
+ * <em>stage entry</em> has stage records instead.
  */
 public record ShardEntry(
         long index,
@@ -17,6 +18,7 @@ public record ShardEntry(
         byte[] bytes,
         List<VersionAssignment> assignments,
         List<WriteBatch> batches,
+        ShippingRecords shipping,
         List<StageRequest.ShardRecord> stageRecords) {
     /** Formats 2, 4 and 6 each add a kind of {@link WriteBatch} to format 1. */
     private static final int FORMAT_VERSION = 6;
@@ -29,6 +31,9 @@ public record ShardEntry(
     /** The same for format 6. */
     private static final int COMPLETE_FORMAT_VERSION = 7;
 
+    /** Adds a flag for {@link #hasCompleteVersions}, and the shipping records. */
+    private static final int SHIPPING_FORMAT_VERSION = 8;
+
     public static byte[] encodeStageBytes(List<StageRequest.ShardRecord> records, int capacity) {
         return new ByteWriter(16 + capacity)
                 .writeByte(STAGE_FORMAT_VERSION)
@@ -37,15 +42,18 @@ public record ShardEntry(
     }
 
     public static byte[] encodeBytes(
-            List<VersionAssignment> assignments, boolean hasCompleteVersions, List<WriteBatch> batches) {
-        int capacity = 32 + 24 * assignments.size();
+            List<VersionAssignment> assignments,
+            boolean hasCompleteVersions,
+            List<WriteBatch> batches,
+            ShippingRecords shipping) {
+        int capacity = 32 + 24 * assignments.size() + shipping.estimateByteCount();
         for (WriteBatch batch : batches) {
             capacity += batch.estimateByteCount();
         }
-        var writer = new ByteWriter(capacity).writeByte(hasCompleteVersions ? COMPLETE_FORMAT_VERSION : FORMAT_VERSION);
-        return writer.writeList(assignments, VersionAssignment::encode)
-                .writeList(batches, WriteBatch::encode)
-                .toByteArray();
+        var writer = new ByteWriter(capacity).writeByte(SHIPPING_FORMAT_VERSION).writeBoolean(hasCompleteVersions);
+        writer.writeList(assignments, VersionAssignment::encode).writeList(batches, WriteBatch::encode);
+        shipping.encode(writer);
+        return writer.toByteArray();
     }
 
     public static ShardEntry decodeBytes(long index, long term, byte[] bytes) {
@@ -58,17 +66,21 @@ public record ShardEntry(
                     bytes,
                     List.of(),
                     List.of(),
+                    ShippingRecords.EMPTY,
                     reader.readList(in -> MessageCodec.decode(in, StageRequest.ShardRecord.class)));
         }
-        if (formatVersion < 1 || formatVersion > COMPLETE_FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > SHIPPING_FORMAT_VERSION) {
             throw new IllegalStateException("shard entry at index=" + index + " has formatVersion=" + formatVersion);
         }
+        boolean hasShipping = formatVersion == SHIPPING_FORMAT_VERSION;
+        reader.skipBytes(hasShipping ? 1 : 0);
         return new ShardEntry(
                 index,
                 term,
                 bytes,
                 reader.readList(VersionAssignment::decode),
                 reader.readList(WriteBatch::decode),
+                hasShipping ? ShippingRecords.decode(reader) : ShippingRecords.EMPTY,
                 List.of());
     }
 
@@ -86,7 +98,19 @@ public record ShardEntry(
 
     /** Returns true if no later entry has an assignment with the version of one of assignments. */
     boolean hasCompleteVersions() {
-        return bytes[0] == COMPLETE_FORMAT_VERSION || bytes[0] == FIRST_COMPLETE_FORMAT_VERSION;
+        return shipsEdges()
+                ? bytes[1] != 0
+                : bytes[0] == COMPLETE_FORMAT_VERSION || bytes[0] == FIRST_COMPLETE_FORMAT_VERSION;
+    }
+
+    /** Returns false for an entry of a release before 0.6.0, whose assignments concern edges in their source's log. */
+    boolean shipsEdges() {
+        return bytes[0] >= SHIPPING_FORMAT_VERSION;
+    }
+
+    /** Returns true if the root's cut must include this entry. */
+    public boolean needsReport() {
+        return isStage() || !batches.isEmpty() || !shipping.shipments().isEmpty();
     }
 
     /** Returns true if its release logs a loggedVersion with each ban write. */

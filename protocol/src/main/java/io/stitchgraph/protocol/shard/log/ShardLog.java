@@ -12,6 +12,7 @@ import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
@@ -35,15 +36,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's replicated state: a deterministic function of its Raft log. A write waits here until a later entry holds
- * its assignment. Its edges or ban decisions then go to their store with their version, or are dropped if it expired.
- * Owned by the event loop.
+ * its assignment. Its edges then go to the outbox and its ban decisions to their store, with their version, or are
+ * dropped if it expired. Owned by the event loop.
  */
 public final class ShardLog {
     /**
      * A checkpoint of format 1 has no ban decisions, one of format 2 no stages, one of format 3 neither completeVersion
-     * nor states of exports, and one of format 4 neither changeVersions nor loggedVersion.
+     * nor states of exports, one of format 4 neither changeVersions nor loggedVersion, and one of format 5 no shipping
+     * state.
      */
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
 
     private static final String STATE_FILE = "shard";
     public static final String BAN_MANIFEST_FILE = "bans";
@@ -60,6 +62,7 @@ public final class ShardLog {
             boolean mayBeOfOtherShard,
             List<ShardEntry> entries,
             ShardStages.Stored stages,
+            ShippingState shipping,
             @Nullable String damage) {}
 
     private final ServerContext context;
@@ -71,6 +74,7 @@ public final class ShardLog {
     private final Executor worker;
     private final ShardStages stages;
     private final ArrayDeque<ShardEntry> unversionedEntries = new ArrayDeque<>();
+    private ShippingState shipping;
     private BanFence banFence = new BanFence(0);
     /** Ends the checkpoint that the stores are writing. */
     private @Nullable Runnable onCheckpointDone;
@@ -81,9 +85,6 @@ public final class ShardLog {
     private long lastUnrecordedBanVersion;
     private long unversionedBytes;
     private boolean isRestored;
-
-    /** False if the state was built from the whole log, so that no peer can have a better one. */
-    private boolean isFromCheckpoint;
 
     private boolean isClosed;
 
@@ -97,6 +98,7 @@ public final class ShardLog {
         this.context = context;
         this.shardId = shardId;
         this.onMismatch = onMismatch;
+        shipping = ShippingState.create(context.partitioner(), 0);
         Platform platform = context.platform();
         edgeStore = new EdgeStore(
                 platform,
@@ -125,6 +127,10 @@ public final class ShardLog {
 
     public EdgeStore getEdgeStore() {
         return edgeStore;
+    }
+
+    public ShippingState getShipping() {
+        return shipping;
     }
 
     public BanFence getBanFence() {
@@ -172,12 +178,12 @@ public final class ShardLog {
         return isRestored;
     }
 
-    /** Returns the index up to which every write has been stored or dropped. */
+    /** Returns the index up to which every write has its assignment. */
     public long getCutIndex() {
         return cutIndex;
     }
 
-    /** Returns a version whose edges are all stored. It is a lower bound. */
+    /** Returns a version whose assignments are all logged. It is a lower bound. */
     public long getCompleteVersion() {
         return completeVersion;
     }
@@ -216,16 +222,22 @@ public final class ShardLog {
     public void applyEntry(ShardEntry entry) {
         for (VersionAssignment assignment : entry.assignments()) {
             if (!continuesCut(assignment)) {
-                String mismatch = assignment + " does not continue the entries after cutIndex=" + cutIndex;
-                if (!isFromCheckpoint) {
-                    throw new IllegalStateException(mismatch);
-                }
-                isRestored = false;
-                onMismatch.accept("the shard's checkpoint does not match its log: " + mismatch);
+                reportMismatch(assignment + " does not continue the entries after cutIndex=" + cutIndex);
                 return;
             }
-            applyAssignment(assignment, entry.hasLoggedVersions());
+            applyAssignment(assignment, entry);
             completeVersion = Math.max(completeVersion, assignment.version() - (entry.hasCompleteVersions() ? 0 : 1));
+        }
+        for (Shipment shipment : entry.shipping().shipments()) {
+            if (!shipping.isContinuedBy(shipment)) {
+                reportMismatch("the shipment of originId=%d with fromIndex=%d does not continue its watermark"
+                        .formatted(shipment.originId(), shipment.fromIndex()));
+                return;
+            }
+        }
+        shipping.applyRecords(entry.shipping(), edgeStore);
+        if (!entry.shipsEdges() && !entry.isStage()) {
+            shipping.advanceEdgeVersion(completeVersion);
         }
         if (entry.isStage()) {
             entry.stageRecords().forEach(stages::applyRecord);
@@ -235,9 +247,14 @@ public final class ShardLog {
         }
     }
 
+    /** The checkpoint may be a misplaced one, or the log may be from an abandoned history with the same terms. */
+    private void reportMismatch(String mismatch) {
+        isRestored = false;
+        onMismatch.accept("the shard's checkpoint does not match its log: " + mismatch);
+    }
+
     public void restoreCheckpoint(@Nullable Directory directory, Consumer<@Nullable String> onDone) {
         isRestored = false;
-        isFromCheckpoint = directory != null;
         stages.restoreState(ShardStages.Stored.EMPTY);
         context.runOnWorker(worker, () -> readCheckpoint(directory), checkpoint -> {
             if (checkpoint.damage() != null || isClosed) {
@@ -250,6 +267,7 @@ public final class ShardLog {
             lastUnrecordedBanVersion = checkpoint.lastUnrecordedBanVersion();
             banFence = new BanFence(checkpoint.lastBanVersion());
             stages.restoreState(checkpoint.stages());
+            shipping = checkpoint.shipping();
             unversionedEntries.clear();
             unversionedBytes = 0;
             checkpoint.entries().forEach(this::addWrites);
@@ -320,6 +338,7 @@ public final class ShardLog {
                 .writeVarint(lastUnrecordedBanVersion)
                 .writeVarint(completeVersion);
         Consumer<Directory> stageWriter = stages.captureCheckpoint(writer);
+        Consumer<ByteWriter> shippingEncoder = shipping.captureState();
         List<ShardEntry> entries = List.copyOf(unversionedEntries);
         BiConsumer<Directory, Runnable> edgeWriter = edgeStore.captureCheckpoint();
         BiConsumer<Directory, Runnable> banWriter = banRecords.captureCheckpoint();
@@ -333,9 +352,8 @@ public final class ShardLog {
                 onCheckpointDone = null;
                 worker.execute(() -> {
                     stageWriter.accept(target);
-                    byte[] content =
-                            writer.writeList(entries, ShardEntry::encode).toByteArray();
-                    CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, content);
+                    shippingEncoder.accept(writer.writeList(entries, ShardEntry::encode));
+                    CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, writer.toByteArray());
                     context.platform().loop().execute(onDurable);
                 });
             };
@@ -346,7 +364,17 @@ public final class ShardLog {
     private Checkpoint readCheckpoint(@Nullable Directory directory) {
         if (directory == null) {
             stages.getChunks().linkFiles(null, List.of());
-            return new Checkpoint(0, 0, 0, 0, false, false, List.of(), ShardStages.Stored.EMPTY, null);
+            return new Checkpoint(
+                    0,
+                    0,
+                    0,
+                    0,
+                    false,
+                    false,
+                    List.of(),
+                    ShardStages.Stored.EMPTY,
+                    ShippingState.create(context.partitioner(), 0),
+                    null);
         }
         try {
             CheckedFiles.Content content = CheckedFiles.readFile(directory, STATE_FILE, 1, FORMAT_VERSION);
@@ -369,14 +397,27 @@ public final class ShardLog {
                     content.formatVersion() <= 2,
                     reader.readList(ShardEntry::decode),
                     stored,
+                    content.formatVersion() > 5
+                            ? ShippingState.decode(reader, context.partitioner())
+                            : ShippingState.create(context.partitioner(), completeVersion),
                     null);
         } catch (CorruptDataException exception) {
-            return new Checkpoint(0, 0, 0, 0, false, false, List.of(), ShardStages.Stored.EMPTY, exception.toString());
+            return new Checkpoint(
+                    0,
+                    0,
+                    0,
+                    0,
+                    false,
+                    false,
+                    List.of(),
+                    ShardStages.Stored.EMPTY,
+                    ShippingState.create(context.partitioner(), 0),
+                    exception.toString());
         }
     }
 
     private void addWrites(ShardEntry entry) {
-        if (entry.batches().isEmpty() && !entry.isStage()) {
+        if (!entry.needsReport()) {
             return;
         }
         unversionedEntries.addLast(entry);
@@ -393,17 +434,32 @@ public final class ShardLog {
                 && unversionedEntries.stream().anyMatch(entry -> entry.isEndOf(assignment));
     }
 
-    private void applyAssignment(VersionAssignment assignment, boolean isLoggedAfterUpgrade) {
+    /** loggingEntry is the one that has assignment. */
+    private void applyAssignment(VersionAssignment assignment, ShardEntry loggingEntry) {
         ShardEntry entry;
         do {
             entry = unversionedEntries.removeFirst();
             unversionedBytes -= entry.bytes().length;
             for (WriteBatch batch : entry.batches()) {
-                applyBatch(batch, assignment.version(), isLoggedAfterUpgrade && !entry.hasLoggedVersions());
+                applyBatch(batch, assignment.version(), loggingEntry.hasLoggedVersions() && !entry.hasLoggedVersions());
+            }
+            if (assignment.version() != VersionAssignment.EXPIRED) {
+                addEdges(entry, assignment.version(), loggingEntry.shipsEdges());
             }
         } while (entry.index() < assignment.toIndex());
         cutIndex = assignment.toIndex();
         lastAssignmentVersion = Math.max(lastAssignmentVersion, assignment.version());
+    }
+
+    private void addEdges(ShardEntry entry, long version, boolean shipsEdges) {
+        if (shipsEdges) {
+            shipping.getOutbox().addEntry(entry, version);
+            return;
+        }
+        for (WriteBatch batch : entry.batches()) {
+            Bytes edges = batch.edges();
+            edgeStore.addEdges(version, edges.array(), edges.offset(), edges.length());
+        }
     }
 
     /** @param spansUpgrade whether an earlier release has logged batch, but not its assignment */
@@ -424,8 +480,7 @@ public final class ShardLog {
                 }
             }
         } else if (version != VersionAssignment.EXPIRED) {
-            Bytes edges = batch.edges();
-            edgeStore.addEdges(version, edges.array(), edges.offset(), edges.length());
+
             banDecisions.addNewNodes(batch.decodeNewNodes(), version);
         }
     }

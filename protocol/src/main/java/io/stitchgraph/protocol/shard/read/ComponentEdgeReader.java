@@ -75,9 +75,7 @@ final class ComponentEdgeReader {
             sendSlice(new ByteWriter().writeBytes(memberPosition).writeBytes(nextEdgePosition));
         } else if (nextMemberPosition == null) {
             callback.accept(new Slice<>(edges, null));
-        } else if (edges.size() < scan.limit()
-                && groupCount < MAX_GROUP_COUNT
-                && follower.hasApplied(scan.version(), false)) {
+        } else if (edges.size() < scan.limit() && groupCount < MAX_GROUP_COUNT && follower.hasApplied(scan.version())) {
             readGroup(nextMemberPosition, START);
         } else {
             sendSlice(new ByteWriter().writeBytes(nextMemberPosition));

@@ -54,7 +54,7 @@ public final class RankingScanner {
             return;
         }
         long startVersion = scan.getRequest().startVersion();
-        if (!follower.hasApplied(startVersion, false)) {
+        if (!follower.hasApplied(startVersion)) {
             follower.waitForVersion(startVersion, this::scheduleStep);
             return;
         }

@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.shard.read;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.BareNode;
-import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.core.label.LabelIndex;
@@ -18,7 +17,6 @@ import io.stitchgraph.protocol.shard.ban.BanRecord;
 import io.stitchgraph.protocol.shard.label.LabelStore;
 import io.stitchgraph.protocol.shard.log.ShardLog;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -29,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one slice of all writes that a shard still has while it or the root is suspended. They are no version of the
  * graph: the labels and the log end at different versions, and the log's last writes have no assignment, although the root
- * may have acknowledged them. Such a write gets a lower bound of its version. Owned by the event loop.
+ * may have acknowledged them. Such a write gets a lower bound of its version. {@code UnshippedEdges} has the edges
+ * among them. Owned by the event loop.
  */
 public final class SalvageScan {
     private static final byte[] START = {};
@@ -193,15 +192,7 @@ public final class SalvageScan {
         List<BareNode> nodes = batch.decodeNewNodes().stream()
                 .map(key -> new BareNode(key, log.getCompleteVersion() + 1))
                 .toList();
-        if (!nodes.isEmpty()) {
-            sendItems(new Slice<>(nodes, next), SalvagedWrites::wrapBareNodes);
-            return;
-        }
-        List<VersionedEdge> edges = new ArrayList<>();
-        for (ByteReader reader = batch.edges().openReader(); reader.hasRemaining(); ) {
-            edges.add(new VersionedEdge(Edge.decode(reader), log.getCompleteVersion() + 1));
-        }
-        sendItems(new Slice<>(edges, next), SalvagedWrites::wrapEdges);
+        sendItems(new Slice<>(nodes, next), SalvagedWrites::wrapBareNodes);
     }
 
     /** Returns the decisions that the labels lack. An import would create a node for the unban of a key without a ban. */

@@ -51,7 +51,7 @@ public final class ShardReader {
     }
 
     public void handleLookup(Caller caller, GroupRequest.Lookup lookup) {
-        boolean hasVersion = follower.hasApplied(lookup.minVersion(), false);
+        boolean hasVersion = follower.hasApplied(lookup.minVersion());
         if (!isServing()
                 || (follower.isBehind() && (lookup.isLatest() || !hasVersion))
                 || (lookup.isLatest() && !follower.getGuard().isInRootHistory())) {
@@ -90,7 +90,7 @@ public final class ShardReader {
 
     /** Returns null unless this replica can answer at once. */
     private @Nullable Summary findSummary(long label, long version) {
-        return follower.hasApplied(version, false)
+        return follower.hasApplied(version)
                         && isServing()
                         && follower.getGuard().isInRootHistory()
                         && follower.getLabels().getIndex(version).findSummary(label, version) instanceof Summary summary
@@ -98,7 +98,7 @@ public final class ShardReader {
                 : null;
     }
 
-    static void refuse(Caller caller) {
+    public static void refuse(Caller caller) {
         caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
     }
 

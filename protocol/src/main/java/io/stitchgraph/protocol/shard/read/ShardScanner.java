@@ -10,14 +10,15 @@ import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
-import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.SalvagedWrites;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
 import io.stitchgraph.protocol.shard.log.ShardLog;
-import java.util.ArrayDeque;
+import io.stitchgraph.protocol.shard.shipping.EdgeReadBarrier;
+import io.stitchgraph.protocol.shard.shipping.UnshippedEdges;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -30,55 +31,45 @@ import org.jspecify.annotations.Nullable;
  * edges. It refuses whenever the {@link ShardReader} does. Owned by the event loop.
  */
 public final class ShardScanner {
-    private static final int MAX_EDGE_WAITERS = 256;
     private static final int MAX_RUNNING_SCANS = 1024;
 
-    private record EdgeWaiter(long cutIndex, Runnable task) {}
-
-    private final ClusterView view;
+    private final ServerContext context;
     private final ShardReader reader;
     private final DeltaFollower follower;
     private final ShardLog log;
-    private final Runnable logAssignments;
+    private final EdgeReadBarrier barrier;
     private final Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot;
-    private final ArrayDeque<EdgeWaiter> edgeWaiters = new ArrayDeque<>();
     /** The scans that the edge store has. A repeated attempt must not add to its queue. */
     private final Set<Caller> runningScans = new HashSet<>();
 
     public ShardScanner(
-            ClusterView view,
+            ServerContext context,
             ShardReader reader,
             DeltaFollower follower,
             ShardLog log,
-            Runnable logAssignments,
+            EdgeReadBarrier barrier,
             Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot) {
         this.salvageSnapshot = salvageSnapshot;
-        this.view = view;
+        this.context = context;
         this.reader = reader;
         this.follower = follower;
         this.log = log;
-        this.logAssignments = logAssignments;
+        this.barrier = barrier;
     }
 
     public void handleScan(Caller caller, GroupRequest.Scan scan) {
         boolean readsEdges = scan.kind() == GroupRequest.Scan.Kind.COMPONENT_EDGES
                 || scan.kind() == GroupRequest.Scan.Kind.ALL_EDGES
                 || scan.kind() == GroupRequest.Scan.Kind.BARE_NODES;
-        boolean hasVersion = follower.hasApplied(scan.version(), readsEdges);
+        boolean hasVersion = follower.hasApplied(scan.version());
         if (!reader.isServing() || (follower.isBehind() && !hasVersion)) {
             ShardReader.refuse(caller);
         } else if (!hasVersion) {
             follower.waitForVersion(scan.version(), () -> handleScan(caller, scan));
         } else if (readsEdges && !hasCommittedLoads(scan.version())) {
             ShardReader.refuse(caller);
-        } else if (readsEdges
-                && scan.version() > log.getCompleteVersion()
-                && log.getCutIndex() < follower.getCutIndex()) {
-            if (edgeWaiters.size() == MAX_EDGE_WAITERS) {
-                edgeWaiters.removeFirst();
-            }
-            edgeWaiters.addLast(new EdgeWaiter(follower.getCutIndex(), () -> runScan(caller, scan)));
-            logAssignments.run();
+        } else if (readsEdges) {
+            barrier.runWhenStored(caller, scan.version(), () -> runScan(caller, scan));
         } else {
             runScan(caller, scan);
         }
@@ -87,8 +78,8 @@ public final class ShardScanner {
     /** Returns true if the labels have version, and the edge store has its edges. */
     public boolean hasStoredEdges(long version) {
         return log.isRestored()
-                && follower.hasApplied(version, true)
-                && (version <= log.getCompleteVersion() || log.getCutIndex() >= follower.getCutIndex())
+                && follower.hasApplied(version)
+                && version <= barrier.getEdgeVersion()
                 && hasCommittedLoads(version);
     }
 
@@ -100,15 +91,8 @@ public final class ShardScanner {
         return activation == null || activation.version() > version;
     }
 
-    /** Runs the scans whose edges have now all reached the edge store. */
-    public void handleLogProgress() {
-        while (!edgeWaiters.isEmpty() && edgeWaiters.getFirst().cutIndex() <= log.getCutIndex()) {
-            edgeWaiters.removeFirst().task().run();
-        }
-    }
-
     private void runScan(Caller caller, GroupRequest.Scan scan) {
-        if (!reader.isServing() || !follower.hasApplied(scan.version(), false)) {
+        if (!reader.isServing() || !follower.hasApplied(scan.version())) {
             ShardReader.refuse(caller);
             return;
         }
@@ -125,6 +109,9 @@ public final class ShardScanner {
                     .searchSummary(scan.label(), scan.version(), found -> sendSlice(caller, found, Summary::encode));
         } else if (scan.kind() == GroupRequest.Scan.Kind.SALVAGE) {
             scanSalvage(caller, scan);
+        } else if (scan.kind() == GroupRequest.Scan.Kind.UNSHIPPED_EDGES) {
+            var edges = new UnshippedEdges(log, context.partitioner(), (int) scan.label());
+            sendSlice(caller, edges.readSlice(scan.position(), scan.limit()), VersionedEdge::encode);
         } else if (!scan.listsMembers()) {
             scanExportOrEdges(caller, scan);
         } else {
@@ -142,7 +129,7 @@ public final class ShardScanner {
         SalvageScan.Position position = SalvageScan.Position.decode(scan.position(), current);
         if (position.snapshot().term() == current.term()
                 && position.snapshot().labelVersion() <= current.labelVersion()) {
-            new SalvageScan(log, follower.getLabels(), view.getOperations(), position, callback).readSlice();
+            new SalvageScan(log, follower.getLabels(), context.view().getOperations(), position, callback).readSlice();
         } else {
             callback.accept(null);
         }

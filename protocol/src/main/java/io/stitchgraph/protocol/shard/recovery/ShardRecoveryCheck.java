@@ -259,7 +259,11 @@ public final class ShardRecoveryCheck {
                 : "lacks acknowledged writes, so its disks are older copies than the root group's, and it is read-only;"
                         + " restore every disk from one moment, or";
         return "shard %d %s %s at version=%d"
-                .formatted(shardId, loss, EXPORT_ADVICE, Math.min(log.getCompleteVersion(), labels.getVersion()));
+                .formatted(
+                        shardId,
+                        loss,
+                        EXPORT_ADVICE,
+                        Math.min(log.getShipping().getEdgeVersion(), labels.getVersion()));
     }
 
     private String describeShortHistory() {

@@ -6,6 +6,7 @@ import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.StreamMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,6 @@ class HeavyCacheTest {
 
     private void sendVersionUpdate(long previousVersion, long version, HeavyUpdate... updates) {
         cache.handleVersionUpdate(new StreamMessage.VersionUpdate(
-                0, 1, previousVersion, version, List.of(updates), Bytes.EMPTY, List.of()));
+                0, 1, previousVersion, version, List.of(updates), Bytes.EMPTY, ShippingStatus.NONE, List.of()));
     }
 }

@@ -6,6 +6,7 @@ import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.delta.ChangeDigest;
 import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.StreamMessage;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -71,8 +72,8 @@ class RecentChangesTest {
     }
 
     private void sendVersionUpdate(long previousVersion, long version, Bytes digest) {
-        changes.handleVersionUpdate(
-                new StreamMessage.VersionUpdate(0, 1, previousVersion, version, List.of(), digest, List.of()));
+        changes.handleVersionUpdate(new StreamMessage.VersionUpdate(
+                0, 1, previousVersion, version, List.of(), digest, ShippingStatus.NONE, List.of()));
     }
 
     private boolean canAdvance(long fromVersion, long toVersion) {

@@ -166,16 +166,6 @@ public class DeltaFollowerTest {
         assertThat(server.takeReceiverIds(FetchDeltas.class)).containsExactly(rootLeaderId);
     }
 
-    @Test
-    void knowsNoCutForAVersionThatCameWithoutOne() {
-        server.runTask(() -> follower.handleFetchedUpdate(rootLeaderId, createUpdate(0, 4, ShardUpdate.UNKNOWN_CUT)));
-        assertThat(follower.hasApplied(4, false)).isTrue();
-        assertThat(follower.hasApplied(4, true)).isFalse();
-        pushUpdate(4, 4);
-        assertThat(follower.hasApplied(4, true)).isTrue();
-        assertThat(follower.getCutIndex()).isEqualTo(40);
-    }
-
     /** Models sources that are reachable and lose every fetch. */
     private int countFetchesWhileAnsweringProbes(int durationMillis) {
         int fetchCount = 0;

@@ -242,7 +242,14 @@ class ShardLeaderTest {
 
     private ShardLeader createLeader(DeltaFollower follower) {
         return new ShardLeader(
-                server.context, 0, raft.replica, log, follower, new RootLink(server.context, _ -> {}, () -> {}));
+                server.context,
+                0,
+                raft.replica,
+                log,
+                follower,
+                new RootLink(server.context, _ -> {}, () -> {}),
+                (_, _, _, _) -> {},
+                () -> 0);
     }
 
     private void appendWrite(long callId) {

@@ -80,8 +80,7 @@ class ShardLogTest {
         entry.writeLong(-5).writeBoolean(false).writeVarint(1).writeBytes(key);
         log.applyEntry(ShardEntry.decodeBytes(1, TERM, entry.toByteArray()));
         long version = 1L << 49;
-        byte[] assignment =
-                ShardEntry.encodeBytes(List.of(new VersionAssignment(0, 1, TERM, version)), false, List.of());
+        byte[] assignment = encodeReleasedEntry(List.of(new VersionAssignment(0, 1, TERM, version)), false, List.of());
         if (!isAssignmentUpgraded) {
             assignment[0] = 2;
         }
@@ -127,7 +126,7 @@ class ShardLogTest {
         assertThat(restoreLog(log, null)).isNull();
         applyEntry(log, 1, List.of(), List.of(createWrite(1)));
         var assignments = List.of(new VersionAssignment(0, 1, TERM, 7));
-        log.applyEntry(ShardEntry.decodeBytes(2, TERM, ShardEntry.encodeBytes(assignments, true, List.of())));
+        log.applyEntry(ShardEntry.decodeBytes(2, TERM, encodeReleasedEntry(assignments, true, List.of())));
 
         ShardLog restored = createLog(platform, partitioner, 0, "reader");
         assertThat(restoreLog(restored, writeCheckpoint(platform, log))).isNull();
@@ -208,7 +207,17 @@ class ShardLogTest {
 
     private static void applyEntry(
             ShardLog log, long index, List<VersionAssignment> assignments, List<WriteBatch> batches) {
-        log.applyEntry(ShardEntry.decodeBytes(index, TERM, ShardEntry.encodeBytes(assignments, false, batches)));
+        log.applyEntry(ShardEntry.decodeBytes(index, TERM, encodeReleasedEntry(assignments, false, batches)));
+    }
+
+    /** Returns an entry of release 0.5.0, whose assignments store their edges directly. */
+    private static byte[] encodeReleasedEntry(
+            List<VersionAssignment> assignments, boolean hasCompleteVersions, List<WriteBatch> batches) {
+        return new ByteWriter()
+                .writeByte(hasCompleteVersions ? 7 : 6)
+                .writeList(assignments, VersionAssignment::encode)
+                .writeList(batches, WriteBatch::encode)
+                .toByteArray();
     }
 
     private long countEdges(ShardLog log, long version) {

@@ -1,0 +1,64 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
+
+/**
+ * How far the edges have been handed over, according to the root. Each destination has those shipments in its log, at or
+ * before its cut in the same version update.
+ *
+ * @param minimum the limit of every destination without an element in laggingDestinations
+ * @param laggingDestinations the lower limits of single destinations
+ * @param requestedVersion the newest version whose edges a read has waited for
+ */
+public record ShippingStatus(Limit minimum, List<DestinationLimit> laggingDestinations, long requestedVersion) {
+    public static final ShippingStatus NONE = new ShippingStatus(new Limit(0, 0), List.of(), 0);
+
+    /** Every origin has handed over its edges through version, and originId may have later ones that it has not. */
+    public record Limit(long version, int originId) {
+        static Limit decode(ByteReader reader) {
+            return new Limit(reader.readVarint(), reader.readVarint32());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(version).writeVarint(originId);
+        }
+    }
+
+    /** A limit that concerns only the edges for destinationId. */
+    public record DestinationLimit(int destinationId, Limit limit) {
+        public static DestinationLimit decode(ByteReader reader) {
+            return new DestinationLimit(reader.readVarint32(), Limit.decode(reader));
+        }
+
+        public void encode(ByteWriter writer) {
+            limit.encode(writer.writeVarint(destinationId));
+        }
+    }
+
+    static ShippingStatus decode(ByteReader reader) {
+        return new ShippingStatus(Limit.decode(reader), reader.readList(DestinationLimit::decode), reader.readVarint());
+    }
+
+    void encode(ByteWriter writer) {
+        minimum.encode(writer);
+        writer.writeList(laggingDestinations, DestinationLimit::encode).writeVarint(requestedVersion);
+    }
+
+    public Limit getLimit(int destinationId) {
+        for (DestinationLimit lagging : laggingDestinations) {
+            if (lagging.destinationId() == destinationId) {
+                return lagging.limit();
+            }
+        }
+        return minimum;
+    }
+
+    /** Returns the version through which every destination has its edges. */
+    public long computeLowestVersion() {
+        return laggingDestinations.stream()
+                .mapToLong(lagging -> lagging.limit().version())
+                .reduce(minimum.version(), Math::min);
+    }
+}

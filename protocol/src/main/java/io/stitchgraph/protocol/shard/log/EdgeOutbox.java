@@ -1,0 +1,160 @@
+package io.stitchgraph.protocol.shard.log;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.Shipment.Watermark;
+import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.storage.edge.EdgeBatch;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The edges of a shard's log that have a version, and that their destinations may still lack. Each destination has a
+ * queue in log order. It is part of the replicated state. Owned by the event loop.
+ */
+public final class EdgeOutbox {
+    /** The heap of an item besides its edges. */
+    private static final long ITEM_OVERHEAD_BYTES = 96;
+
+    /**
+     * What one log entry has for one destination.
+     *
+     * @param edges an {@link EdgeBatch}
+     */
+    public record Item(Watermark entry, byte[] edges) {
+        private static Item decode(ByteReader reader) {
+            return new Item(Watermark.decode(reader), reader.readBytes());
+        }
+
+        private void encode(ByteWriter writer) {
+            entry.encode(writer);
+            writer.writeBytes(edges);
+        }
+
+        private long countBytes() {
+            return ITEM_OVERHEAD_BYTES + edges.length;
+        }
+    }
+
+    /** The entries of destinationId up to destinationIndex are inside the root's cut, and have the items up to index. */
+    public record Trim(int destinationId, long index, long destinationIndex) {
+        static Trim decode(ByteReader reader) {
+            return new Trim(reader.readVarint32(), reader.readVarint(), reader.readVarint());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(destinationId).writeVarint(index).writeVarint(destinationIndex);
+        }
+    }
+
+    private static final class Queue {
+        final ArrayDeque<Item> items = new ArrayDeque<>(1);
+        Trim lastTrim;
+        long byteCount;
+
+        Queue(Trim lastTrim) {
+            this.lastTrim = lastTrim;
+        }
+    }
+
+    private final Partitioner partitioner;
+    private final Queue[] queues;
+    private long byteCount;
+
+    EdgeOutbox(Partitioner partitioner) {
+        this.partitioner = partitioner;
+        queues = new Queue[partitioner.getShardCount()];
+        for (int destinationId = 0; destinationId < queues.length; destinationId++) {
+            queues[destinationId] = new Queue(new Trim(destinationId, 0, 0));
+        }
+    }
+
+    static EdgeOutbox decode(ByteReader reader, Partitioner partitioner) {
+        var outbox = new EdgeOutbox(partitioner);
+        for (int destinationId = 0; destinationId < outbox.queues.length; destinationId++) {
+            outbox.queues[destinationId].lastTrim = Trim.decode(reader);
+            for (Item item : reader.readList(Item::decode)) {
+                outbox.addItem(destinationId, item);
+            }
+        }
+        return outbox;
+    }
+
+    /** Returns an encoder of the current content, for any thread. */
+    Consumer<ByteWriter> captureContent() {
+        List<Trim> trims = streamTrims().toList();
+        List<List<Item>> items =
+                Stream.of(queues).map(queue -> List.copyOf(queue.items)).toList();
+        return writer -> {
+            for (int destinationId = 0; destinationId < trims.size(); destinationId++) {
+                trims.get(destinationId).encode(writer);
+                writer.writeList(items.get(destinationId), Item::encode);
+            }
+        };
+    }
+
+    /** Returns the heap of all items. */
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    public long getByteCount(int destinationId) {
+        return queues[destinationId].byteCount;
+    }
+
+    public Trim getLastTrim(int destinationId) {
+        return queues[destinationId].lastTrim;
+    }
+
+    /** Returns the items of destinationId in log order. The caller must not modify them. */
+    public Iterable<Item> getItems(int destinationId) {
+        return queues[destinationId].items;
+    }
+
+    Stream<Trim> streamTrims() {
+        return Stream.of(queues).map(queue -> queue.lastTrim);
+    }
+
+    /** Adds each edge of entry for its source's shard, and its reverse entry for its target's. */
+    void addEntry(ShardEntry entry, long version) {
+        Int2ObjectMap<EdgeBatch.Writer> writers = new Int2ObjectOpenHashMap<>(4);
+        for (WriteBatch batch : entry.batches()) {
+            Bytes edges = batch.edges();
+            EdgeBatch.routeEdges(
+                    version,
+                    edges.array(),
+                    edges.offset(),
+                    edges.length(),
+                    partitioner,
+                    shardId -> writers.computeIfAbsent(shardId, _ -> new EdgeBatch.Writer()));
+        }
+        var watermark = new Watermark(entry.index(), entry.term(), version);
+        for (Int2ObjectMap.Entry<EdgeBatch.Writer> routed : writers.int2ObjectEntrySet()) {
+            addItem(routed.getIntKey(), new Item(watermark, routed.getValue().toByteArray()));
+        }
+    }
+
+    void applyTrim(Trim trim) {
+        Queue queue = queues[trim.destinationId()];
+        if (trim.index() > queue.lastTrim.index()) {
+            queue.lastTrim = trim;
+        }
+        while (!queue.items.isEmpty() && queue.items.getFirst().entry().index() <= trim.index()) {
+            long itemBytes = queue.items.removeFirst().countBytes();
+            queue.byteCount -= itemBytes;
+            byteCount -= itemBytes;
+        }
+    }
+
+    private void addItem(int destinationId, Item item) {
+        queues[destinationId].items.addLast(item);
+        queues[destinationId].byteCount += item.countBytes();
+        byteCount += item.countBytes();
+    }
+}

@@ -1,0 +1,110 @@
+package io.stitchgraph.protocol.shard.shipping;
+
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.Shipment;
+import io.stitchgraph.protocol.shard.log.ShardLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Holds the shipments at a destination's leader, for one term, from their arrival until the root's cut includes their
+ * entry. A duplicate is logged too, without its edges, so its confirmation also implies that the cut includes the
+ * original. Owned by the event loop.
+ */
+final class ShipmentReceiver {
+    private record Queued(Caller caller, Shipment shipment) {}
+
+    private record Appended(Caller caller, long index) {}
+
+    private final int shardId;
+    private final ShardLog log;
+    private final Runnable onQueued;
+    private final Set<Caller> callers = new LinkedHashSet<>();
+
+    // After the search for repeats, a shipment moves through these in order.
+    private final ArrayDeque<Queued> queue = new ArrayDeque<>();
+    private final ArrayDeque<Appended> appended = new ArrayDeque<>();
+
+    private long pendingBytes;
+
+    ShipmentReceiver(int shardId, ShardLog log, Runnable onQueued) {
+        this.shardId = shardId;
+        this.log = log;
+        this.onQueued = onQueued;
+    }
+
+    /** The origins send their shipments again, to leaderId. */
+    void close(int leaderId) {
+        callers.forEach(caller -> caller.sendStatus(CallResponse.Status.NOT_LEADER, leaderId));
+    }
+
+    boolean containsCall(Caller caller) {
+        return callers.contains(caller);
+    }
+
+    boolean hasCalls() {
+        return !callers.isEmpty();
+    }
+
+    /** Returns the bytes of the shipments that are in no entry yet. */
+    long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    boolean hasQueuedShipments() {
+        return !queue.isEmpty();
+    }
+
+    void addShipment(Caller caller, Shipment shipment) {
+        if (!log.getShipping().isContinuedBy(shipment)) {
+            caller.sendInvalid("shardId=%d lacks the edges of originId=%d up to fromIndex=%d"
+                    .formatted(shardId, shipment.originId(), shipment.fromIndex()));
+            return;
+        }
+        callers.add(caller);
+        Bytes edges = log.getShipping().isDuplicate(shipment) ? Bytes.EMPTY : shipment.edges();
+        pendingBytes += edges.length();
+        log.getEdgeStore().dropRepeats(edges.array(), edges.offset(), edges.length(), newEdges -> {
+            pendingBytes += newEdges.length - edges.length();
+            queue.addLast(new Queued(caller, shipment.withEdges(Bytes.wrap(newEdges))));
+            onQueued.run();
+        });
+    }
+
+    /** Returns the first queued shipments, of about targetBytes. */
+    List<Shipment> listQueuedShipments(int targetBytes) {
+        List<Shipment> shipments = new ArrayList<>();
+        int byteCount = 0;
+        for (Queued queued : queue) {
+            if (byteCount >= targetBytes) {
+                break;
+            }
+            shipments.add(queued.shipment());
+            byteCount += queued.shipment().estimateByteCount();
+        }
+        return shipments;
+    }
+
+    /** Records that the entry at index has the first shipmentCount queued shipments. */
+    void markAppended(int shipmentCount, long index) {
+        for (int count = 0; count < shipmentCount; count++) {
+            Queued queued = queue.removeFirst();
+            pendingBytes -= queued.shipment().edges().length();
+            appended.addLast(new Appended(queued.caller(), index));
+        }
+    }
+
+    /** Called when the root's cut has reached cutIndex. */
+    void handleCut(long cutIndex) {
+        while (!appended.isEmpty() && appended.getFirst().index() <= cutIndex) {
+            Appended shipment = appended.removeFirst();
+            callers.remove(shipment.caller());
+            shipment.caller().sendResult(shipment.index(), Bytes.EMPTY);
+        }
+    }
+}

@@ -1,0 +1,303 @@
+package io.stitchgraph.protocol.shard.shipping;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.GroupCaller;
+import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.Shipment;
+import io.stitchgraph.protocol.message.ShippingStatus;
+import io.stitchgraph.protocol.shard.log.EdgeOutbox;
+import io.stitchgraph.protocol.shard.log.ShardLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ships the outbox of a shard's leader, for one term. A <em>round</em> sends each destination its edges up to the logged
+ * cut. It ends with a statement to the root, once each destination has confirmed them or counts as lagging. A destination
+ * has one shipment in flight, and a confirmation allows a trim. Owned by the event loop.
+ */
+final class Shipper {
+    private static final int MAX_SHIPMENT_BYTES = 1 << 20;
+
+    /** A longer queue does not wait for the next round. */
+    private static final int FULL_SHIPMENT_BYTES = 128 << 10;
+
+    // Rounds are spaced by the number of pairs of shards, which bounds the cluster's rate of shipments.
+    private static final long ROUND_NANOS_PER_PAIR = 30_000;
+    private static final long MIN_ROUND_INTERVAL_NANOS = 100 * MILLISECOND;
+    private static final long MAX_ROUND_INTERVAL_NANOS = 2000 * MILLISECOND;
+    private static final long REQUESTED_ROUND_NANOS_PER_PAIR = 8000;
+    private static final long MAX_REQUESTED_ROUND_INTERVAL_NANOS = 500 * MILLISECOND;
+
+    private static final long ROUND_TIMEOUT_NANOS = 500 * MILLISECOND;
+    private static final long RETRY_NANOS = 100 * MILLISECOND;
+    private static final long PROGRESS_PERIOD_NANOS = 500 * MILLISECOND;
+
+    /** The logged cut at the start of a round, and a version whose edges are all at or before it. */
+    private record Round(long cutIndex, long completeVersion) {}
+
+    private static final class Destination {
+        final int id;
+        long confirmedIndex;
+
+        /** True during a call, and during the pause after a failed one. */
+        boolean isBusy;
+
+        /** True from the end of a round without its confirmation until its next one. No round waits for it then. */
+        boolean isLagging;
+
+        Destination(EdgeOutbox.Trim lastTrim) {
+            id = lastTrim.destinationId();
+            confirmedIndex = lastTrim.index();
+        }
+    }
+
+    private final ServerContext context;
+    private final int shardId;
+    private final ShardLog log;
+    private final EdgeOutbox outbox;
+    private final RootLink rootLink;
+    private final GroupCaller caller;
+    private final Runnable onTrim;
+    private final List<Destination> destinations;
+    private final Map<Integer, EdgeOutbox.Trim> unloggedTrims = new TreeMap<>();
+    private final CoalescingTask roundTask;
+    private final CoalescingTask progressTask;
+
+    private OutboxLimit limit;
+    private Round round = new Round(0, 0);
+    private boolean isRoundOpen;
+    private long roundStartNanos;
+    private long requestedVersion;
+    private RootCommand.@Nullable ShippingProgress progress;
+    private boolean isClosed;
+
+    /** onTrim runs when {@link #listUnloggedTrims} has changed. */
+    Shipper(ServerContext context, int shardId, ShardLog log, RootLink rootLink, GroupCaller caller, Runnable onTrim) {
+        this.context = context;
+        this.shardId = shardId;
+        this.log = log;
+        this.rootLink = rootLink;
+        this.caller = caller;
+        this.onTrim = onTrim;
+        outbox = log.getShipping().getOutbox();
+        destinations = IntStream.range(0, context.settings().shardCount())
+                .mapToObj(id -> new Destination(outbox.getLastTrim(id)))
+                .toList();
+        limit = computeLimit();
+        roundStartNanos = context.getNanoTime() - MAX_ROUND_INTERVAL_NANOS;
+        roundTask = new CoalescingTask(context, this::advanceRounds);
+        progressTask = new CoalescingTask(context, this::sendProgress);
+        roundTask.runSoon();
+    }
+
+    void close() {
+        isClosed = true;
+        roundTask.close();
+        progressTask.close();
+    }
+
+    /** Returns whether a shipment awaits its confirmation, or a trim its entry. */
+    boolean isHandingOver() {
+        return !unloggedTrims.isEmpty() || destinations.stream().anyMatch(destination -> destination.isBusy);
+    }
+
+    /** Returns the shard of a key in edges for which the outbox has no capacity. */
+    OptionalInt findFullDestination(Bytes edges) {
+        return limit.findFullDestination(outbox, edges);
+    }
+
+    List<EdgeOutbox.Trim> listUnloggedTrims() {
+        return List.copyOf(unloggedTrims.values());
+    }
+
+    void markTrimsLogged() {
+        unloggedTrims.clear();
+    }
+
+    boolean hasUnloggedTrims() {
+        return !unloggedTrims.isEmpty();
+    }
+
+    /** Returns true if the outbox is so full that its trims must not wait for another entry. */
+    boolean needsTrims() {
+        return !unloggedTrims.isEmpty() && outbox.getByteCount() > limit.maxBytes() / 4;
+    }
+
+    /** Returns true if a read waits for edges that no round has covered. */
+    boolean isRequested() {
+        return requestedVersion > round.completeVersion();
+    }
+
+    /** Called after the log has applied assignments. */
+    void handleLoggedAssignments() {
+        long fullBytes = Math.min(FULL_SHIPMENT_BYTES, limit.getShareBytes() / 2);
+        if (outbox.getByteCount() >= fullBytes) {
+            for (Destination destination : destinations) {
+                if (outbox.getByteCount(destination.id) >= fullBytes && !unloggedTrims.containsKey(destination.id)) {
+                    sendShipment(destination);
+                }
+            }
+        }
+        if (!isRoundOpen) {
+            roundTask.runSoon();
+        }
+    }
+
+    void handleStatus(ShippingStatus status) {
+        if (status.requestedVersion() > requestedVersion) {
+            requestedVersion = status.requestedVersion();
+            roundTask.runSoon();
+        }
+    }
+
+    /** Called when commands on their way to the root may have been lost. */
+    void resendProgress() {
+        progressTask.runSoon();
+    }
+
+    private OutboxLimit computeLimit() {
+        return new OutboxLimit(
+                context.partitioner(),
+                context.platform().memory().getBudget().getOutboxBytes()
+                        / Math.max(1, context.view().getLocalShardIds().size()));
+    }
+
+    private void advanceRounds() {
+        if (!isRoundOpen && needsRound()) {
+            long delayNanos = roundStartNanos + computeIntervalNanos() - context.getNanoTime();
+            if (delayNanos > 0) {
+                roundTask.runWithin(delayNanos);
+            } else {
+                startRound();
+            }
+        }
+        if (isRoundOpen) {
+            long remainingNanos =
+                    roundStartNanos + context.getTimeouts().extendTimeout(ROUND_TIMEOUT_NANOS) - context.getNanoTime();
+            if (remainingNanos > 0 && destinations.stream().anyMatch(each -> !each.isLagging && isBehindRound(each))) {
+                roundTask.runWithin(remainingNanos);
+            } else {
+                finishRound();
+                roundTask.runSoon();
+            }
+        }
+    }
+
+    private boolean needsRound() {
+        return progress == null
+                || log.getCutIndex() > round.cutIndex()
+                || progress.laggingDestinations().stream()
+                        .anyMatch(lagging -> !destinations.get(lagging.destinationId()).isLagging);
+    }
+
+    private long computeIntervalNanos() {
+        long pairCount = (long) destinations.size() * destinations.size();
+        return isRequested()
+                ? Math.min(pairCount * REQUESTED_ROUND_NANOS_PER_PAIR, MAX_REQUESTED_ROUND_INTERVAL_NANOS)
+                : Math.clamp(pairCount * ROUND_NANOS_PER_PAIR, MIN_ROUND_INTERVAL_NANOS, MAX_ROUND_INTERVAL_NANOS);
+    }
+
+    private void startRound() {
+        round = new Round(log.getCutIndex(), log.getCompleteVersion());
+        isRoundOpen = true;
+        roundStartNanos = context.getNanoTime();
+        limit = computeLimit();
+        destinations.forEach(this::sendShipment);
+    }
+
+    private void finishRound() {
+        List<ShippingStatus.DestinationLimit> laggingDestinations = new ArrayList<>();
+        for (Destination destination : destinations) {
+            EdgeOutbox.Item item = findFirstUnconfirmed(destination);
+            if (item != null && item.entry().index() <= round.cutIndex()) {
+                destination.isLagging = true;
+                laggingDestinations.add(new ShippingStatus.DestinationLimit(
+                        destination.id, new ShippingStatus.Limit(item.entry().version() - 1, shardId)));
+            }
+        }
+        isRoundOpen = false;
+        progress = new RootCommand.ShippingProgress(
+                shardId, round.cutIndex(), round.completeVersion(), laggingDestinations);
+        sendProgress();
+    }
+
+    /** The root does not answer, so the last statement is repeated, in the frame of the shard's other periodic one. */
+    private void sendProgress() {
+        if (progress != null) {
+            rootLink.sendCommand(progress);
+            progressTask.runAligned(PROGRESS_PERIOD_NANOS);
+        }
+    }
+
+    private boolean isBehindRound(Destination destination) {
+        EdgeOutbox.Item item = findFirstUnconfirmed(destination);
+        return item != null && item.entry().index() <= round.cutIndex();
+    }
+
+    private EdgeOutbox.@Nullable Item findFirstUnconfirmed(Destination destination) {
+        for (EdgeOutbox.Item item : outbox.getItems(destination.id)) {
+            if (item.entry().index() > destination.confirmedIndex) {
+                return item;
+            }
+        }
+        return null;
+    }
+
+    private void sendShipment(Destination destination) {
+        if (destination.isBusy || findFirstUnconfirmed(destination) == null) {
+            return;
+        }
+        var edges = new ByteWriter((int) Math.min(outbox.getByteCount(destination.id), MAX_SHIPMENT_BYTES));
+        Shipment.Watermark end = Shipment.Watermark.NONE;
+        for (EdgeOutbox.Item item : outbox.getItems(destination.id)) {
+            if (edges.getLength() > 0 && edges.getLength() + item.edges().length > MAX_SHIPMENT_BYTES) {
+                break;
+            }
+            if (item.entry().index() > destination.confirmedIndex) {
+                edges.writeRaw(item.edges(), 0, item.edges().length);
+                end = item.entry();
+            }
+        }
+        long endIndex = end.index();
+        destination.isBusy = true;
+        context.addCount(Counter.SHIPMENTS, 1);
+        caller.callGroup(
+                destination.id,
+                new Shipment(shardId, destination.confirmedIndex, end, Bytes.wrap(edges)),
+                () -> isClosed,
+                response -> handleResponse(destination, endIndex, response));
+    }
+
+    private void handleResponse(Destination destination, long endIndex, @Nullable CallResponse response) {
+        if (response == null) {
+            context.platform().loop().schedule(RETRY_NANOS, () -> continueShipping(destination));
+        } else if (!isClosed) {
+            destination.confirmedIndex = endIndex;
+            destination.isLagging = false;
+            unloggedTrims.put(destination.id, new EdgeOutbox.Trim(destination.id, endIndex, response.value()));
+            onTrim.run();
+            continueShipping(destination);
+            roundTask.runSoon();
+        }
+    }
+
+    private void continueShipping(Destination destination) {
+        destination.isBusy = false;
+        if (!isClosed && isBehindRound(destination)) {
+            sendShipment(destination);
+        }
+    }
+}
