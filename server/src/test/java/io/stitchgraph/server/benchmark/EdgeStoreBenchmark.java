@@ -20,6 +20,8 @@ import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.Neighborhood;
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -304,13 +306,17 @@ public final class EdgeStoreBenchmark {
 
     private void measureCursor() {
         EdgeSnapshot snapshot = callOnLoop(() -> store.openSnapshot(version));
-        long startNanos = System.nanoTime();
-        long edgeCount = 0;
-        for (EdgeCursor cursor = snapshot.openCursor(0, 1); cursor.advanceEdge(); ) {
-            edgeCount++;
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        for (int round = 0; round < 3; round++) {
+            long startNanos = threads.getCurrentThreadCpuTime();
+            long edgeCount = 0;
+            for (EdgeCursor cursor = snapshot.openCursor(0, 1); cursor.advanceEdge(); ) {
+                edgeCount++;
+            }
+            System.out.printf(
+                    "cursor: %d edges at %.1f million/CPU second%n",
+                    edgeCount, edgeCount * 1e3 / (threads.getCurrentThreadCpuTime() - startNanos));
         }
-        System.out.printf(
-                "cursor: %d edges at %.1f million/s%n", edgeCount, edgeCount * 1e3 / (System.nanoTime() - startNanos));
         loop.execute(snapshot::close);
     }
 

@@ -7,6 +7,11 @@ interface BlockReader {
     /** Returns the number of edges in the verified block, whose array must have 8 bytes of padding. */
     int loadBlock(ByteReader block);
 
+    /** Returns true only if an entry is a reverse entry, without decoding it. It may return false for one. */
+    default boolean isKnownReverse(int index) {
+        return false;
+    }
+
     /** Sets all fields of view. They are valid until the next call, which must pass the same view. */
     void readEdge(int index, EdgeView view);
 }

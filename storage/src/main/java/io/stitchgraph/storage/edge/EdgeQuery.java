@@ -29,7 +29,7 @@ final class EdgeQuery {
     }
 
     Slice<VersionedEdge> scanEdges() {
-        MergeIterator iterator = MergeIterator.openRuns(source.listRuns(), start, source.version(), SCAN_BUFFER_BYTES);
+        MergeIterator iterator = source.openForwardEntries(start, SCAN_BUFFER_BYTES);
         return new Slice<>(edges, collectEdges(iterator, Integer.MAX_VALUE, entry -> !entry.isReverse()));
     }
 

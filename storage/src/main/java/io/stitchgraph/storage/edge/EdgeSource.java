@@ -17,6 +17,15 @@ record EdgeSource(
         return runs;
     }
 
+    /** Returns the forward entries from start, among which are some reverse entries and some of later versions. */
+    MergeIterator openForwardEntries(EdgeView start, int readAheadBytes) {
+        List<RunCursor> cursors = listRuns().stream()
+                .map(run -> run.openCursor(readAheadBytes, version))
+                .toList();
+        cursors.forEach(RunCursor::skipReverseEntries);
+        return MergeIterator.openCursors(cursors, start);
+    }
+
     /** Returns the first version of entry's edge, or {@link EdgeHistory#ABSENT}. */
     long findFirstVersion(EdgeView entry) {
         return history.findFirstVersion(entry, version);

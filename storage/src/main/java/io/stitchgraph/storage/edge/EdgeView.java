@@ -20,7 +20,7 @@ class EdgeView {
     static final byte[] EMPTY = {};
 
     /** No UTF-8 has this byte. */
-    private static final byte REVERSE_PREFIX = (byte) 0xFF;
+    static final byte REVERSE_PREFIX = (byte) 0xFF;
 
     long sortKey;
     /** The lowest version. */

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates over a {@link FileRun}. It reads no block whose versions or sort keys are all beyond their limits. */
 final class FileCursor extends RunCursor {
+    /** A read bounds its work by the entries that it sees, so it must see some of a hub's. */
+    private static final int MAX_SKIPPED_COUNT = 15;
+
     private record OpenFile(int fileIndex, ReadBuffer buffer, BlockReader reader) {}
 
     private final FileRun run;
@@ -17,6 +20,7 @@ final class FileCursor extends RunCursor {
     private @Nullable OpenFile openFile;
     private long minStoredVersion;
     private long maxSortKey = Long.MAX_VALUE;
+    private int maxSkippedCount;
     private int loadedBlockIndex;
     private int edgeCount;
     private int nextFileIndex;
@@ -34,6 +38,11 @@ final class FileCursor extends RunCursor {
     boolean advanceEdge() {
         if (nextEdgeIndex == edgeCount && !loadNextBlock()) {
             return false;
+        }
+        BlockReader reader = requireNonNull(openFile).reader();
+        int lastIndex = Math.min(edgeCount - 1, nextEdgeIndex + maxSkippedCount);
+        while (nextEdgeIndex < lastIndex && reader.isKnownReverse(nextEdgeIndex)) {
+            nextEdgeIndex++;
         }
         readEdge(nextEdgeIndex++);
         return true;
@@ -67,6 +76,11 @@ final class FileCursor extends RunCursor {
     @Override
     void setMinVersion(long minVersion) {
         minStoredVersion = minVersion - run.versionOffset;
+    }
+
+    @Override
+    void skipReverseEntries() {
+        maxSkippedCount = MAX_SKIPPED_COUNT;
     }
 
     private void readEdge(int index) {

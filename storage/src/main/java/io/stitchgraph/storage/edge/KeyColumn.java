@@ -60,6 +60,11 @@ final class KeyColumn {
         return maxUsualLength + lengthDeltas.getMaxValue() / 2;
     }
 
+    /** Returns the start of a key, which may be empty. It must not be modified. */
+    byte[] getPrefix(int index) {
+        return shapes[shapeIndexes.getValue(index)].prefix;
+    }
+
     /** Copies a key to target at offset, and returns its length. */
     int readKey(int index, byte[] target, int offset) {
         KeyShape shape = shapes[shapeIndexes.getValue(index)];

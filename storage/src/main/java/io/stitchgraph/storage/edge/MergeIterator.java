@@ -28,11 +28,19 @@ final class MergeIterator {
         losers = new int[cursors.length];
     }
 
-    /** Merges the edges of runs from start. It may omit those whose version exceeds maxVersion. */
-    static MergeIterator openRuns(List<Run> runs, EdgeView start, long maxVersion, int readAheadBytes) {
+    /** Merges all entries of runs. */
+    static MergeIterator openRuns(List<Run> runs, int readAheadBytes) {
+        return openCursors(
+                runs.stream()
+                        .map(run -> run.openCursor(readAheadBytes, Long.MAX_VALUE))
+                        .toList(),
+                EdgeView.createLowerBound(Integer.MIN_VALUE));
+    }
+
+    /** Merges the entries of newCursors from start. */
+    static MergeIterator openCursors(List<RunCursor> newCursors, EdgeView start) {
         List<RunCursor> cursors = new ArrayList<>();
-        for (Run run : runs) {
-            RunCursor cursor = run.openCursor(readAheadBytes, maxVersion);
+        for (RunCursor cursor : newCursors) {
             if (cursor.seekEdge(start, Long.MAX_VALUE)) {
                 cursors.add(cursor);
             }

@@ -140,8 +140,7 @@ final class MergeJob {
             chunks.forEach(chunk -> runs.add(chunk.sortEdges(context.partitioner)));
             chunks = List.of();
             inputs = List.of();
-            edges = MergeIterator.openRuns(
-                    runs, EdgeView.createLowerBound(Integer.MIN_VALUE), Long.MAX_VALUE, INPUT_BUFFER_BYTES);
+            edges = MergeIterator.openRuns(runs, INPUT_BUFFER_BYTES);
             nextEdge = readNextEdge();
         }
         if (writer == null) {

@@ -62,6 +62,12 @@ final class PackedBlockReader implements BlockReader {
     }
 
     @Override
+    public boolean isKnownReverse(int index) {
+        byte[] prefix = types.getPrefix(index);
+        return prefix.length > 0 && prefix[0] == EdgeView.REVERSE_PREFIX;
+    }
+
+    @Override
     public void readEdge(int index, EdgeView view) {
         if (sourceIndexes[index] != sourceIndex) {
             sourceIndex = sourceIndexes[index];

@@ -40,10 +40,7 @@ final class RepeatScan {
     boolean scanStep(RepeatLookup lookup) {
         if (edges == null) {
             edges = MergeIterator.openRuns(
-                    chunks.stream().map(chunk -> chunk.sortEdges(partitioner)).toList(),
-                    EdgeView.createLowerBound(Integer.MIN_VALUE),
-                    Long.MAX_VALUE,
-                    0);
+                    chunks.stream().map(chunk -> chunk.sortEdges(partitioner)).toList(), 0);
         }
         for (int count = 0; count < STEP_EDGE_COUNT; count++, edgeCount++) {
             EdgeView edge = edges.readNextEdge();

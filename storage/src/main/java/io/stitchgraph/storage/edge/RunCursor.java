@@ -16,6 +16,9 @@ abstract class RunCursor extends EdgeView {
     /** Lets the cursor omit the entries whose versions are all below minVersion. */
     void setMinVersion(long minVersion) {}
 
+    /** Lets the cursor omit reverse entries. */
+    void skipReverseEntries() {}
+
     /** Returns whether the run has edge, which the cursor then views. */
     final boolean findEdge(EdgeView edge) {
         return seekEdge(edge, edge.sortKey) && compareEdge(edge) == 0;

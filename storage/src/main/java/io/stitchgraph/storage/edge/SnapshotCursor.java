@@ -29,8 +29,7 @@ final class SnapshotCursor implements EdgeCursor {
         snapshot.requireAvailable();
         try {
             if (edges == null) {
-                edges = MergeIterator.openRuns(
-                        source.listRuns(), EdgeView.createLowerBound(minSourceHash), source.version(), readAheadBytes);
+                edges = source.openForwardEntries(EdgeView.createLowerBound(minSourceHash), readAheadBytes);
             }
             for (EdgeView next = edges.readNextEdge();
                     next != null && EdgeView.getSourceHash(next.sortKey) <= maxSourceHash;
