@@ -34,6 +34,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 
 - [Edge store: our own sorted runs instead of RocksDB](edge-store.md)
 - [Edge store: packed files that merges replace one by one](edge-store-layout.md)
+- [Edge store: both directions, removals, periods and repeats](edge-directions-and-removal.md)
 - [Checkpoints, compaction and the log's latency](background-io.md)
 
 ## Replication and recovery
