@@ -19,10 +19,6 @@
       <artifactId>stitchgraph-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.stitchgraph</groupId>
-      <artifactId>stitchgraph-protocol</artifactId>
-    </dependency>
-    <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-csv</artifactId>
     </dependency>

@@ -174,37 +174,20 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                 json -> json.getLong("version"));
     }
 
-    public CompletableFuture<Optional<RestoreStatus>> beginRestoreFile(long fileId) {
-        return beginRestoreFile(fileId, null, false);
-    }
-
-    public CompletableFuture<Optional<RestoreStatus>> beginRestoreFile(
-            long fileId, @Nullable String clusterId, boolean isForeign) {
-        return postRestoreStep("begin-file", RequestEncoder.encodeFileStart(fileId, clusterId, isForeign));
-    }
-
-    public CompletableFuture<Optional<RestoreStatus>> beginRestoreBans(long exportVersion) {
-        return postRestoreStep("begin-bans", RequestEncoder.encodeBansStart(exportVersion));
-    }
-
-    public CompletableFuture<BanResult> writeExportBans(List<String> nodes, boolean banned, SourceExport export) {
-        return send(
-                Request.createPost(
-                        Kind.IDEMPOTENT_WRITE,
-                        RequestEncoder.appendAllowPlaceholders("/v1/restore/write-bans", allowPlaceholders),
-                        RequestEncoder.encodeExportBans(nodes, banned, export)),
-                BanResult::decode);
+    public CompletableFuture<Optional<RestoreStatus>> beginRestore(
+            long basedOnVersion, @Nullable String clusterId, long exportVersion, boolean isForced) {
+        return postRestoreStep(
+                "begin", RequestEncoder.encodeRestoreStart(basedOnVersion, clusterId, exportVersion, isForced));
     }
 
     public CompletableFuture<Optional<RestoreStatus>> finishRestoreFiles(long restoreId, List<ExportFile> files) {
         return postRestoreStep("finish-files", RequestEncoder.encodeExportFiles(restoreId, files));
     }
 
-    public CompletableFuture<List<Boolean>> readRestoreBans(List<String> nodes, ReadMode mode) {
+    public CompletableFuture<BanStates> readRestoreBans(List<String> nodes) {
         return send(
-                Request.createPost(
-                        Kind.READ, appendReadMode("/v1/restore/read-bans", mode), RequestEncoder.encodeNodes(nodes)),
-                json -> json.getValues("banned", Boolean.class));
+                Request.createPost(Kind.READ, "/v1/restore/read-bans", RequestEncoder.encodeNodes(nodes)),
+                BanStates::decode);
     }
 
     private CompletableFuture<Optional<RestoreStatus>> postRestoreStep(String name, byte[] body) {

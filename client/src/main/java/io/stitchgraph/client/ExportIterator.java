@@ -112,8 +112,7 @@ public abstract sealed class ExportIterator<T> implements Iterator<T>, AutoClose
                 origin = new ExportOrigin(
                         line.getString("clusterId"),
                         line.hasValue("shard") ? line.getInt("shard") : null,
-                        line.getInt("shardCount"),
-                        line.hasValue("historyId") ? line.getString("historyId") : null);
+                        line.getInt("shardCount"));
             }
             version = line.getLong("version");
         }

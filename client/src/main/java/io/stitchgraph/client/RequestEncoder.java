@@ -97,46 +97,15 @@ final class RequestEncoder {
         });
     }
 
-    static byte[] encodeFileStart(long fileId, @Nullable String clusterId, boolean isForeign) {
+    static byte[] encodeRestoreStart(
+            long basedOnVersion, @Nullable String clusterId, long exportVersion, boolean isForced) {
         return encodeObject(json -> {
-            json.writeNumberField("fileId", fileId);
+            json.writeNumberField("basedOnVersion", basedOnVersion);
             if (clusterId != null) {
                 json.writeStringField("clusterId", clusterId);
             }
-            if (isForeign) {
-                json.writeBooleanField("foreign", true);
-            }
-        });
-    }
-
-    static byte[] encodeBansStart(long exportVersion) {
-        return encodeObject(json -> json.writeNumberField("exportVersion", exportVersion));
-    }
-
-    static byte[] encodeExportBans(List<String> nodes, boolean banned, SourceExport export) {
-        return encodeObject(json -> {
-            writeStrings(json, "nodes", nodes);
-            json.writeBooleanField("banned", banned);
-            if (export.clusterId() != null) {
-                json.writeStringField("clusterId", export.clusterId());
-            }
-            json.writeNumberField("exportVersion", export.version());
-            json.writeBooleanField("exact", export.isExact());
-            json.writeBooleanField("restore", export.isRestore());
-            if (export.historyId() != null) {
-                json.writeStringField("historyId", export.historyId());
-                json.writeNumberField("epochEndVersion", export.epochEndVersion());
-            }
-            if (export.keepsLaterUnbans()) {
-                json.writeBooleanField("keepLaterUnbans", true);
-            }
-            if (!export.changeVersions().isEmpty()) {
-                json.writeArrayFieldStart("changeVersions");
-                for (long changeVersion : export.changeVersions()) {
-                    json.writeNumber(changeVersion);
-                }
-                json.writeEndArray();
-            }
+            json.writeNumberField("exportVersion", exportVersion);
+            json.writeBooleanField("force", isForced);
         });
     }
 
@@ -146,7 +115,6 @@ final class RequestEncoder {
             json.writeArrayFieldStart("files");
             for (ExportFile file : files) {
                 json.writeStartObject();
-                json.writeNumberField("fileId", file.fileId());
                 json.writeNumberField("version", file.version());
                 ExportOrigin origin = file.origin();
                 if (origin != null) {

@@ -219,41 +219,21 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     }
 
     /**
-     * Precedes the first edge of an export, and begins a restore if the cluster has no node. Returns the restore in progress.
+     * Precedes the first write of an export. It joins the restore in progress, or begins one if the cluster has no node.
+     * Returns that restore.
      *
-     * @param fileId any number from 0 to 2^53 - 1 that is the same whenever this file is loaded
+     * @param basedOnVersion from {@link #readVersion}; no restore begins if one has ended after it
+     * @param clusterId the export's cluster, if it is known
+     * @param isForced true to begin a restore in a cluster with nodes too
      */
-    public Optional<RestoreStatus> beginRestoreFile(long fileId) {
-        return transport.await(() -> async.beginRestoreFile(fileId));
+    public Optional<RestoreStatus> beginRestore(
+            long basedOnVersion, @Nullable String clusterId, long exportVersion, boolean isForced) {
+        return transport.await(() -> async.beginRestore(basedOnVersion, clusterId, exportVersion, isForced));
     }
 
-    /**
-     * Like {@link #beginRestoreFile(long)}. A foreign export also begins a restore in a cluster with nodes, unless one has
-     * ended there.
-     *
-     * @param clusterId the export's cluster if it is known; that of another cluster makes the export foreign
-     * @param isForeign true if the export is not from this cluster's history, whatever its id
-     */
-    public Optional<RestoreStatus> beginRestoreFile(long fileId, @Nullable String clusterId, boolean isForeign) {
-        return transport.await(() -> async.beginRestoreFile(fileId, clusterId, isForeign));
-    }
-
-    /** Precedes the first ban state from the export at exportVersion, so that no older export ends the restore. */
-    public Optional<RestoreStatus> beginRestoreBans(long exportVersion) {
-        return transport.await(() -> async.beginRestoreBans(exportVersion));
-    }
-
-    /**
-     * Gives 1 to 10,000 nodes the state that they have in export. A node with the opposite state is skipped, unless it has
-     * that state only from older exports of the same cluster, or from requests that the history of export contains.
-     */
-    public BanResult writeExportBans(List<String> nodes, boolean banned, SourceExport export) {
-        return transport.await(() -> async.writeExportBans(nodes, banned, export));
-    }
-
-    /** Returns whether each of at most 1,000 nodes is banned, fresh or pinned, even during a restore. Needs the write token. */
-    public List<Boolean> readRestoreBans(List<String> nodes, ReadMode mode) {
-        return transport.await(() -> async.readRestoreBans(nodes, mode));
+    /** Returns the fresh ban states of 1 to 1,000 nodes, even during a restore. Needs the write token. */
+    public BanStates readRestoreBans(List<String> nodes) {
+        return transport.await(() -> async.readRestoreBans(nodes));
     }
 
     /** States that all edges and bans of files are stored. Returns the restore, unless it has ended. */

@@ -357,74 +357,31 @@ paths:
               schema: { $ref: "#/components/schemas/Operation" }
         default: { $ref: "#/components/responses/Error" }
 
-  /v1/restore/begin-file:
+  /v1/restore/begin:
     post:
-      operationId: beginRestoreFile
-      summary: Precedes an export's first edge, and begins a restore if the cluster is empty or the export is foreign. Needs the write role.
+      operationId: beginRestore
+      summary: Joins the restore in progress, or begins one if the cluster has no node or force is true. Needs the write role.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
         required: true
         content:
           application/json:
-            schema: { $ref: "#/components/schemas/RestoreFileStart" }
-            example: { fileId: 1 }
+            schema: { $ref: "#/components/schemas/RestoreStart" }
+            example: { basedOnVersion: 0, exportVersion: 18, clusterId: a1 }
       responses:
         "200":
           description: The result.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/RestoreResult" }
-        default: { $ref: "#/components/responses/Error" }
-
-  /v1/restore/begin-bans:
-    post:
-      operationId: beginRestoreBans
-      summary: Precedes the first ban state that a run writes from an export. Needs the write role.
-      parameters:
-        - $ref: "#/components/parameters/timeoutMillis"
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema: { $ref: "#/components/schemas/RestoreBansStart" }
-            example: { exportVersion: 18 }
-      responses:
-        "200":
-          description: The result.
-          content:
-            application/json:
-              schema: { $ref: "#/components/schemas/RestoreResult" }
-        default: { $ref: "#/components/responses/Error" }
-
-  /v1/restore/write-bans:
-    post:
-      operationId: writeExportBans
-      summary: Gives nodes the ban state that they have in an export. Needs the write role.
-      description: A node with the opposite state is skipped, unless it has that state only from older exports of the same cluster, or from requests that the export's history contains.
-      parameters:
-        - $ref: "#/components/parameters/timeoutMillis"
-        - $ref: "#/components/parameters/allowPlaceholders"
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema: { $ref: "#/components/schemas/ExportBanWrite" }
-            example: { nodes: ["account:1"], banned: true, exportVersion: 18, exact: true, clusterId: a1 }
-      responses:
-        "200":
-          description: Every change, except for skipped nodes, is durable and is part of the returned version.
-          content:
-            application/json:
-              schema: { $ref: "#/components/schemas/BanWriteResult" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/restore/read-bans:
     post:
       operationId: readRestoreBans
-      summary: Reads whether up to 1,000 nodes are banned, even during a restore. Needs the write role.
+      summary: Reads the fresh ban states of 1 to 1,000 nodes, even during a restore. Needs the write role.
       parameters:
-        - $ref: "#/components/parameters/version"
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
         required: true
@@ -434,7 +391,7 @@ paths:
             example: { nodes: ["account:1"] }
       responses:
         "200":
-          description: The state of each node, in the order of the request.
+          description: A node that no ban or unban has named is in neither list.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/RestoreBans" }
@@ -451,7 +408,7 @@ paths:
         content:
           application/json:
             schema: { $ref: "#/components/schemas/RestoreFiles" }
-            example: { restoreId: 7, files: [{ fileId: 1, version: 18, clusterId: a1, shard: 0, shardCount: 3 }] }
+            example: { restoreId: 7, files: [{ version: 18, clusterId: a1, shard: 0, shardCount: 3 }] }
       responses:
         "200":
           description: The result.
@@ -897,7 +854,6 @@ components:
         clusterId: { type: string }
         shard: { type: integer, description: Absent if the export has all shards. }
         shardCount: { type: integer }
-        historyId: { type: string, description: Identifies the history that the version belongs to. Only an export of the graph has it. }
     NodeWrite:
       type: object
       additionalProperties: false
@@ -994,45 +950,23 @@ components:
         mismatchCount: { type: integer, format: int64, description: "An audit passes if this is 0." }
         uncheckedReplicaCount: { type: integer, format: int64, description: The replicas that an audit could not reach. }
         findings: { type: array, items: { type: string }, description: An audit's first mismatches. }
-    RestoreFileStart:
+    RestoreStart:
       type: object
       additionalProperties: false
-      required: [fileId]
+      required: [basedOnVersion, exportVersion]
+      description: The call begins no restore if one has ended after basedOnVersion.
       properties:
-        fileId: { $ref: "#/components/schemas/Count" }
-        clusterId: { type: string, pattern: "^[a-z0-9]{1,64}$", description: Another cluster's id makes the export foreign. }
-        foreign: { type: boolean, description: "True if the export is not from this cluster's history, whatever its id." }
-    RestoreBansStart:
-      type: object
-      additionalProperties: false
-      required: [exportVersion]
-      properties:
+        basedOnVersion: { $ref: "#/components/schemas/Version" }
         exportVersion: { $ref: "#/components/schemas/Version" }
-    ExportBanWrite:
-      type: object
-      additionalProperties: false
-      required: [nodes, banned, exportVersion, exact]
-      properties:
-        nodes: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Key" } }
-        banned: { type: boolean }
-        exportVersion: { $ref: "#/components/schemas/Version" }
-        exact: { type: boolean, description: False if the input may lack ban changes. It then replaces no state. }
-        clusterId: { type: string, description: That of the export's last line. }
-        restore: { type: boolean, description: True if begin-bans has returned a restore. A missing clusterId then matches every cluster. }
-        historyId: { type: string, description: That of the export's last line. It requires epochEndVersion. }
-        epochEndVersion: { $ref: "#/components/schemas/Version" }
-        keepLaterUnbans: { type: boolean, description: "True if a ban skips each node with a later unban from a file without historyId, such as a salvage." }
-        changeVersions:
-          type: array
-          description: For each of nodes, a lower bound of the version of its last change in the export.
-          minItems: 1
-          maxItems: 10000
-          items: { $ref: "#/components/schemas/Version" }
+        clusterId: { type: string, pattern: "^[a-z0-9]{1,64}$", description: That of the export's last line. }
+        force: { type: boolean, description: True to begin a restore in a cluster with nodes. }
     RestoreBans:
       type: object
-      required: [banned]
+      required: [version, bannedNodes, unbannedNodes]
       properties:
-        banned: { type: array, items: { type: boolean } }
+        version: { $ref: "#/components/schemas/Version" }
+        bannedNodes: { type: array, items: { $ref: "#/components/schemas/Key" } }
+        unbannedNodes: { type: array, items: { $ref: "#/components/schemas/Key" }, description: The nodes whose last request is an unban. }
     RestoreFiles:
       type: object
       additionalProperties: false
@@ -1041,12 +975,11 @@ components:
         restoreId: { $ref: "#/components/schemas/Count" }
         files: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/RestoreFile" } }
     RestoreFile:
-      description: The id with which a file began, and the fields of its last line.
+      description: The fields of the last line of an export. A version alone stands for a whole export of release 0.3.0.
       type: object
       additionalProperties: false
-      required: [fileId, version]
+      required: [version]
       properties:
-        fileId: { $ref: "#/components/schemas/Count" }
         version: { $ref: "#/components/schemas/Version" }
         clusterId: { type: string, pattern: "^[a-z0-9]{1,64}$" }
         shard: { type: integer, minimum: 0 }
@@ -1064,9 +997,7 @@ components:
         id: { $ref: "#/components/schemas/Count" }
         description: { type: string, description: What is missing and how to end the restore. }
         exportVersions: { type: array, items: { $ref: "#/components/schemas/Version" } }
-        clusterIds: { type: array, items: { type: string } }
-        fileIds: { type: array, items: { $ref: "#/components/schemas/Count" }, description: The unfinished files and those of release 0.3.0. }
-        newestVersion: { $ref: "#/components/schemas/Version" }
+        clusterId: { type: string, description: The cluster of the first export that named one. }
     Status:
       type: object
       required:

@@ -326,7 +326,7 @@ class ConsoleBrowserTest {
 
     @Test
     void showsARestoreInProgress() throws Exception {
-        server.service.restore = new RestoreStatus(7, "shard 1 is missing", List.of(18L));
+        server.service.restore = new RestoreStatus(7, "shard 1 is missing", List.of(18L), "a1");
         openPage("cluster.html");
         waitForTexts("#problems .bad", "A restore is in progress: shard 1 is missing");
     }

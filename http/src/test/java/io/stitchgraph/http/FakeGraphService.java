@@ -8,6 +8,7 @@ import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.StepDurations;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.BanStates;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
@@ -273,14 +274,8 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
-    public void readRestoreBans(
-            List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<List<Boolean>> callback) {
-        complete(
-                timeoutMillis,
-                callback,
-                () -> describeNodes(keys, createStamp(mode)).nodes().stream()
-                        .map(Components.NodeState::banned)
-                        .toList());
+    public void readRestoreBans(List<byte[]> keys, long timeoutMillis, Callback<BanStates> callback) {
+        complete(timeoutMillis, callback, () -> new BanStates(18, keys, List.of()));
     }
 
     @Override
@@ -288,8 +283,8 @@ class FakeGraphService implements GraphService {
         complete(
                 timeoutMillis,
                 callback,
-                () -> step instanceof RestoreStep.BeginFile
-                        ? Optional.of(new RestoreStatus(7, "incomplete", List.of(18L)))
+                () -> step instanceof RestoreStep.Begin
+                        ? Optional.of(new RestoreStatus(7, "incomplete", List.of(18L), "a1"))
                         : Optional.empty());
     }
 

@@ -27,6 +27,7 @@ class RestoreTest {
     private static final long EXPORT_VERSION = 1L << 51;
     private static final long TIMEOUT_MILLIS = 5000;
     private static final ReadMode STALE = new ReadMode.Stale(60_000);
+    private static final RestoreStep BEGIN = new RestoreStep.Begin(0, "original", EXPORT_VERSION, false);
 
     private ScriptedCluster script = new ScriptedCluster(1, 4, 2);
 
@@ -34,10 +35,10 @@ class RestoreTest {
     @ValueSource(ints = {4, 25})
     void refusesOnEveryServerUntilEveryShardIsLoaded(int relayThreshold) {
         script = new ScriptedCluster(1, 6, 2, relayThreshold, ScriptedCluster.WINDOW_ENTRY_COUNT);
-        long restoreId = sendStep(new RestoreStep.BeginFile(0)).orElseThrow().id();
+        long restoreId = sendStep(BEGIN).orElseThrow().id();
         long partialVersion = writeEdge("account:1", "card:1");
-        assertRefusedEverywhere(partialVersion, "no file has been loaded");
-        assertThat(sendStep(new RestoreStep.BeginFile(1)).orElseThrow().id()).isEqualTo(restoreId);
+        assertRefusedEverywhere(partialVersion, "no export is known to be loaded whole");
+        assertThat(sendStep(BEGIN).orElseThrow().id()).isEqualTo(restoreId);
         assertThat(finishShard(restoreId + 1, 1)).isPresent();
         assertThat(finishShard(restoreId, 0)).isPresent();
         script.runFor(Duration.ofMillis(50));
@@ -62,12 +63,12 @@ class RestoreTest {
             assertThat(waitFor(sendPinnedRead(serverId, oldestVersion - 1)).describeFailure())
                     .contains("INVALID_ARGUMENT");
         }
-        assertThat(sendStep(new RestoreStep.BeginFile(1))).isEmpty();
+        assertThat(sendStep(BEGIN)).isEmpty();
     }
 
     @Test
     void survivesCheckpointsAndPowerLossUntilAnAdministratorEndsIt() {
-        long restoreId = sendStep(new RestoreStep.BeginFile(0)).orElseThrow().id();
+        long restoreId = sendStep(BEGIN).orElseThrow().id();
         finishShard(restoreId, 1);
         long version = 0;
         for (int index = 0; index < 300; index++) {
@@ -95,7 +96,7 @@ class RestoreTest {
     void refusesOnAServerThatMissedTheBeginning() {
         int serverId = script.findServerOutside(ROOT);
         script.getServer(serverId).pause();
-        sendStep(new RestoreStep.BeginFile(0));
+        sendStep(BEGIN);
         long version = writeEdge("account:1", "card:1");
         script.getServer(serverId).crash();
         script.cluster.startServer(serverId);
@@ -119,7 +120,7 @@ class RestoreTest {
                 .orElseThrow();
         script.cluster.getNetwork().isolateServer(serverId);
         long isolationNanos = script.cluster.getScheduler().getNanoTime();
-        sendStep(new RestoreStep.BeginFile(0));
+        sendStep(BEGIN);
         script.runFor(Duration.ofMillis(300));
 
         Call<Components> read = waitFor(script.client.readComponents(serverId, List.of(key), STALE, TIMEOUT_MILLIS));
@@ -148,7 +149,7 @@ class RestoreTest {
                         .getFirst()
                         .groupId());
         script.cluster.getNetwork().isolateServer(serverId);
-        sendStep(new RestoreStep.BeginFile(0));
+        sendStep(BEGIN);
 
         assertThat(waitFor(script.client.readComponents(serverId, List.of(key), STALE, TIMEOUT_MILLIS))
                         .isSuccessful())
@@ -160,7 +161,7 @@ class RestoreTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void answersOnlyAtVersionsAfterTheEnd(long seed) {
         script = new ScriptedCluster(seed, 4, 2);
-        long restoreId = sendStep(new RestoreStep.BeginFile(0)).orElseThrow().id();
+        long restoreId = sendStep(BEGIN).orElseThrow().id();
         long partialVersion = writeEdge("account:1", "card:1");
         finishShard(restoreId, 0);
         int leaderId = script.getLeaderId(ROOT);
@@ -187,22 +188,22 @@ class RestoreTest {
     }
 
     @Test
-    void neverBeginsInAClusterWithNodes() {
+    void beginsInAClusterWithNodesOnlyIfForced() {
         long version = writeEdge("account:1", "card:1");
 
-        assertThat(sendStep(new RestoreStep.BeginFile(0))).isEmpty();
+        assertThat(sendStep(BEGIN)).isEmpty();
         assertThat(sendStep(new RestoreStep.End())).isEmpty();
         assertThat(waitFor(sendPinnedRead(1, version)).isSuccessful()).isTrue();
         assertThat(waitFor(sendCheck(1)).isSuccessful()).isTrue();
     }
 
     @Test
-    void beginsOnceForAForeignExportInAClusterWithNodes() {
+    void ignoresALateCopyOfTheStepThatBeganAnEndedRestore() {
         long earlyVersion = writeEdge("account:1", "card:1");
-        var begin = new RestoreStep.BeginFile(0, "original", false);
+        var begin = new RestoreStep.Begin(0, "original", EXPORT_VERSION, true);
         long restoreId = sendStep(begin).orElseThrow().id();
         long partialVersion = writeEdge("account:2", "card:2");
-        assertRefusedEverywhere(earlyVersion, "no file has been loaded");
+        assertRefusedEverywhere(earlyVersion, "no export is known to be loaded whole");
         finishShard(restoreId, 0);
         assertThat(finishShard(restoreId, 1)).isEmpty();
 
@@ -215,6 +216,14 @@ class RestoreTest {
         assertThat(sendStep(begin)).isEmpty();
         assertThat(waitFor(sendPinnedRead(1, earlyVersion)).isSuccessful()).isTrue();
         assertThat(waitFor(sendPinnedRead(1, partialVersion)).describeFailure()).contains("INVALID_ARGUMENT");
+
+        long laterVersion = writeEdge("account:3", "card:3");
+        assertThat(sendStep(new RestoreStep.Begin(laterVersion, "original", EXPORT_VERSION, true)))
+                .isPresent();
+        writeEdge("account:4", "card:4");
+        assertRefusedEverywhere(laterVersion, "no export is known to be loaded whole");
+        assertThat(sendStep(new RestoreStep.End())).isEmpty();
+        assertThat(waitFor(sendPinnedRead(1, laterVersion)).isSuccessful()).isTrue();
     }
 
     @ParameterizedTest
@@ -223,7 +232,7 @@ class RestoreTest {
         script = new ScriptedCluster(seed, 4, 2);
         writeEdge("account:1", "card:1");
         int gatewayId = script.findServerOutside(ROOT);
-        var begin = new RestoreStep.BeginFile(0, "original", false);
+        var begin = new RestoreStep.Begin(0, "original", EXPORT_VERSION, true);
         List<Call<Components>> checks = new ArrayList<>();
         for (int round = 0; round < 200; round++) {
             checks.add(script.sendEdge(gatewayId, "account:1", "card:" + round));
@@ -322,8 +331,7 @@ class RestoreTest {
     }
 
     private static RestoreStep createFinishStep(long restoreId, int shardId) {
-        return new RestoreStep.FinishFiles(
-                restoreId, List.of(new LoadedFile(shardId, "original", EXPORT_VERSION, shardId, 2)));
+        return new RestoreStep.FinishFiles(restoreId, List.of(new LoadedFile("original", EXPORT_VERSION, shardId, 2)));
     }
 
     private Optional<RestoreStatus> finishShard(long restoreId, int shardId) {

@@ -1,6 +1,5 @@
 package io.stitchgraph.cli.importer;
 
-import static io.stitchgraph.platform.TerminalText.escapeText;
 import static io.stitchgraph.platform.TerminalText.formatCount;
 import static io.stitchgraph.platform.TerminalText.formatNumber;
 
@@ -8,13 +7,9 @@ import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.cli.Main;
 import io.stitchgraph.client.BulkLoad;
 import io.stitchgraph.client.ClientOptions;
-import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.LoadPart;
-import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
-import io.stitchgraph.importer.read.ExportScan;
-import io.stitchgraph.importer.read.ExportSummary;
 import io.stitchgraph.importer.read.InputFiles;
 import io.stitchgraph.importer.read.InputOptions;
 import io.stitchgraph.importer.read.InputReader;
@@ -24,24 +19,28 @@ import io.stitchgraph.importer.write.BulkImport;
 import io.stitchgraph.importer.write.BulkStarter;
 import io.stitchgraph.importer.write.Checkpoint;
 import io.stitchgraph.importer.write.ClusterWriter;
+import io.stitchgraph.importer.write.EdgeStream;
+import io.stitchgraph.importer.write.ExportConflicts;
 import io.stitchgraph.importer.write.InputEstimator;
 import io.stitchgraph.importer.write.RestoreSession;
 import io.stitchgraph.importer.write.ResumableWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,12 +59,17 @@ import picocli.CommandLine.Spec;
         footer = "%nAn edge cannot be removed, so try a new kind of file with --dry-run first."
                 + " Importing a file again changes nothing.")
 public final class ImportCommand implements Callable<Integer> {
-    private static final int PREVIEW_EDGE_COUNT = 10;
-    /** Stored input ids cover all options of release 0.4.0, so these count only if they are given. */
-    private static final Set<String> OPTIONS_AFTER_RELEASE_040 = Set.of("--multi-line-fields", "--oldest-first");
+    /** Stored input ids cover all of these options of release 0.4.0. A later option counts only if it is given. */
+    private static final Set<String> OPTIONS_OF_RELEASE_040 = Set.of(
+            ("--allow-formatted-numbers --allow-incomplete-export --backslash-escapes --banned-column --bans --comments"
+                            + " --completes-restore --delimiter --encoding --format --header --link --node-column --node-prefix"
+                            + " --placeholder-ids --skip-lines --skip-missing --source-column --source-prefix --target-column"
+                            + " --target-prefix --type-column --type")
+                    .split(" "));
 
     private static final int MAX_BATCH_SIZE = 10_000;
     private static final long PROGRESS_INTERVAL_SECONDS = 2;
+    private static final long PIPE_NOTICE_SECONDS = 5;
     /** Large batches take longer than checks, and a needless hedge would send one twice. */
     private static final Duration FAILOVER_DELAY = Duration.ofSeconds(1);
 
@@ -90,7 +94,10 @@ public final class ImportCommand implements Callable<Integer> {
     @Mixin
     private BulkOptions bulk;
 
-    @Option(names = "--dry-run", description = "Validate the input and print its first edges. Needs no cluster.")
+    @Option(
+            names = "--dry-run",
+            description =
+                    "Validate the input and print its first records. With --merge or --restore, also compare its bans with the cluster's.")
     private boolean isDryRun;
 
     @Option(
@@ -106,10 +113,19 @@ public final class ImportCommand implements Callable<Integer> {
                     "Stop after more than N bad rows. Each is reported and makes the exit code 1. Default: 100, and with --bulk a bad row cancels the load.")
     private long maxBadRowCount = 100;
 
-    @Option(
-            names = "--merge",
-            description = "Add another cluster's export to a cluster with nodes while that keeps answering.")
+    @Option(names = "--merge", description = "Add an export to a cluster with nodes while that keeps answering.")
     private boolean isMerge;
+
+    @Option(
+            names = "--restore",
+            description = "Add an export to a cluster with nodes, which refuses checks until it has every shard of it.")
+    private boolean isRestore;
+
+    @Option(
+            names = "--stream",
+            description =
+                    "Write edges as they arrive, for an endless feed. Without it, the whole input is checked first.")
+    private boolean isStream;
 
     @Option(names = "--batch-size", paramLabel = "N", description = "Edges in one request. Default: 2000.")
     private int batchSize = 2_000;
@@ -130,7 +146,6 @@ public final class ImportCommand implements Callable<Integer> {
     private boolean isJson;
 
     private final InputFiles inputFiles = new InputFiles();
-    private int previewCount;
 
     @Override
     public Integer call() throws IOException {
@@ -142,22 +157,7 @@ public final class ImportCommand implements Callable<Integer> {
                 inputFiles.excludeCheckpoint(List.of(checkpointFile, Checkpoint.getTemporaryFile(checkpointFile)));
             }
             InputReader.Plan plan = InputReader.checkInputs(inputFiles, input);
-            if (isDryRun) {
-                sink = new RecordSink(input, this::previewEdge, getErrorWriter(), maxBadRowCount);
-                InputReader.readInputs(inputFiles, input, sink);
-                ClusterWriter.requireOneHistory(sink);
-                printSummary(
-                        sink,
-                        "would import",
-                        new ClusterWriter.Result(
-                                0, sink.getBans().getBannedNodes().size(), List.of(), List.of(), false, null));
-            } else {
-                if (!bulk.isEnabled) {
-                    inputFiles.copyPackedPipes(); // A load needs no copy, because damage cancels it.
-                }
-                ExportScan scan = ExportScan.scanFiles(inputFiles, input, maxBadRowCount, getErrorWriter());
-                sink = bulk.isEnabled ? importInBulk(plan, scan) : importInputs(plan, scan.verifyChecksums(inputFiles));
-            }
+            sink = isDryRun ? previewInputs(plan) : bulk.isEnabled ? importInBulk(plan) : importInputs(plan);
         }
         if (isJson) {
             Main.flushOutput(command.commandLine());
@@ -175,6 +175,10 @@ public final class ImportCommand implements Callable<Integer> {
             error = "--batch-size " + batchSize + " must be from 1 to " + MAX_BATCH_SIZE;
         } else if (concurrency < 1 || timeoutSeconds < 1 || maxBadRowCount < 0) {
             error = "--concurrency and --timeout-seconds must be at least 1, and --max-bad-rows at least 0";
+        } else if (isMerge && isRestore) {
+            error = "--merge and --restore exclude each other";
+        } else if (isStream && (bulk.isEnabled || isMerge || isRestore)) {
+            error = "--stream takes only edges, and excludes --bulk, --merge and --restore";
         }
         if (error != null) {
             throw new ParameterException(command.commandLine(), error);
@@ -195,7 +199,37 @@ public final class ImportCommand implements Callable<Integer> {
                 .setHttpOnly(true);
     }
 
-    private RecordSink importInBulk(InputReader.Plan plan, ExportScan scan) throws IOException {
+    private RestoreSession.Mode getMode() {
+        return isRestore
+                ? RestoreSession.Mode.RESTORE
+                : isMerge ? RestoreSession.Mode.MERGE : RestoreSession.Mode.DEFAULT;
+    }
+
+    private ClusterWriter createWriter(List<URI> urls) {
+        return new ClusterWriter(createClientOptions(urls), batchSize, concurrency, input, getMode(), getErrorWriter());
+    }
+
+    private RecordSink previewInputs(InputReader.Plan plan) throws IOException {
+        var preview = new InputPreview();
+        RecordSink sink = plan.checkRows(_ -> restrictRecords(preview.addSource()), maxBadRowCount, getErrorWriter());
+        if (!isJson) {
+            preview.printRecords(sink.getBans(), getOutputWriter());
+        }
+        RestoreSession.checkExports(sink, input, getMode());
+        ExportConflicts conflicts = ExportConflicts.NONE;
+        if (isMerge || isRestore) {
+            try (var client = new StitchgraphClient(createClientOptions(connection.getUrls()))) {
+                conflicts = ExportConflicts.readConflicts(client, sink.getBans());
+            }
+            conflicts.printLists(getErrorWriter());
+        }
+        createReport(sink, new ClusterWriter.Result(0, List.of(), conflicts, null))
+                .printSummary("would import", isJson);
+        return sink;
+    }
+
+    /** A load needs no copy of a pipe, because its edges stay invisible until the whole input is known. */
+    private RecordSink importInBulk(InputReader.Plan plan) throws IOException {
         List<URI> urls = findServerUrls();
         var checkpoint = new BulkCheckpoint(checkpointFile);
         var part = new LoadPart(
@@ -206,11 +240,11 @@ public final class ImportCommand implements Callable<Integer> {
                 InputEstimator.estimateEdgeBytes(inputFiles, plan),
                 0);
         try (var client = new StitchgraphClient(createClientOptions(urls).setHttpOnly(usesOnlyGivenUrls));
-                var writer = new ClusterWriter(createClientOptions(urls), batchSize, concurrency, input, isMerge)) {
-            RecordSink sink = createSink(writer, writer);
+                var writer = createWriter(urls)) {
+            admitExports(writer, () -> plan.scanExports(maxBadRowCount, getErrorWriter()));
+            var sink = new RecordSink(input, writer, getErrorWriter(), maxBadRowCount);
             ClusterWriter.Result result;
             try {
-                writer.getSession().announceScan(scan);
                 BulkLoad load = BulkStarter.startPart(client, part, concurrency, inputFiles, checkpoint);
                 writer.verifyWrites(); // Every history that has the load then has the beginning of the restore.
                 writer.observeVersion(new BulkImport(client, load, part.number(), checkpoint, writer, getErrorWriter())
@@ -230,8 +264,7 @@ public final class ImportCommand implements Callable<Integer> {
                 throw new IOException(e.getMessage() + describeRestore(writer), e);
             }
             checkpoint.deleteFile();
-            printSummary(sink, "imported", result);
-            reportUnfinishedWork(sink, result);
+            reportResult(sink, result);
             return sink;
         }
     }
@@ -239,7 +272,7 @@ public final class ImportCommand implements Callable<Integer> {
     /** Returns the given options that determine which edges the input has. */
     String describeInputOptions() {
         return Objects.requireNonNull(command.mixins().get("input")).options().stream()
-                .filter(option -> !OPTIONS_AFTER_RELEASE_040.contains(option.longestName())
+                .filter(option -> OPTIONS_OF_RELEASE_040.contains(option.longestName())
                         || command.commandLine().getParseResult().hasMatchedOption(option))
                 .map(option -> option.longestName()
                         + (option.longestName().equals("--completes-restore")
@@ -249,10 +282,12 @@ public final class ImportCommand implements Callable<Integer> {
                 .collect(Collectors.joining());
     }
 
-    private RecordSink importInputs(InputReader.Plan plan, ExportScan scan) throws IOException {
-        ClientOptions options = createClientOptions(findServerUrls());
-        try (var writer = new ClusterWriter(options, batchSize, concurrency, input, isMerge);
+    private RecordSink importInputs(InputReader.Plan plan) throws IOException {
+        try (ClusterWriter writer = createWriter(findServerUrls());
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            ResumableWriter resumableWriter =
+                    checkpointFile == null ? null : new ResumableWriter(writer, checkpointFile);
+            RecordSink checked = isStream ? null : admitExports(writer, () -> checkRows(plan, timer));
             long startNanos = System.nanoTime();
             timer.scheduleAtFixedRate(
                     () -> printProgress(writer.getAcknowledgedCount(), startNanos),
@@ -262,10 +297,17 @@ public final class ImportCommand implements Callable<Integer> {
             RecordSink sink;
             ClusterWriter.Result result;
             try {
-                writer.getSession().announceScan(scan);
-                writer.getSession().announceVersion(scan);
-                writer.writeBansFirst(plan, maxBadRowCount, getErrorWriter());
-                sink = checkpointFile == null ? readInputs(writer, writer) : readWithCheckpoint(writer, checkpointFile);
+                if (checked != null) {
+                    writer.writeBans(checked);
+                }
+                // The check has reported the bad rows.
+                PrintWriter messageWriter = checked == null ? getErrorWriter() : new PrintWriter(Writer.nullWriter());
+                sink = resumableWriter == null
+                        ? readInputs(writer, messageWriter)
+                        : readWithCheckpoint(writer, resumableWriter, messageWriter);
+                if (checked != null && !hasSameRecords(sink, checked)) {
+                    throw new IOException("the input has changed since it was checked; import it again");
+                }
                 result = writer.finishImport(sink);
             } catch (StitchgraphException e) {
                 writer.verifyAfterFailure(e);
@@ -279,19 +321,50 @@ public final class ImportCommand implements Callable<Integer> {
             if (checkpointFile != null) {
                 Files.delete(checkpointFile);
             }
-            printSummary(sink, "imported", result);
-            reportUnfinishedWork(sink, result);
+            reportResult(sink, result);
             return sink;
         }
     }
 
-    private RecordSink readWithCheckpoint(ClusterWriter writer, Path file) throws IOException {
-        ResumableWriter resumableWriter = new ResumableWriter(writer, file);
+    private RecordSink checkRows(InputReader.Plan plan, ScheduledExecutorService timer) throws IOException {
+        ScheduledFuture<?> notice = timer.schedule(
+                () -> getErrorWriter()
+                        .println("nothing is written before the pipe ends; an endless feed of edges needs --stream"),
+                PIPE_NOTICE_SECONDS,
+                TimeUnit.SECONDS);
+        try {
+            inputFiles.copyPipes();
+        } finally {
+            notice.cancel(false);
+        }
+        return plan.checkRows(_ -> _ -> {}, maxBadRowCount, getErrorWriter());
+    }
+
+    /** Precedes the first write, and returns the result of readRecords. */
+    private static RecordSink admitExports(ClusterWriter writer, IOSupplier<RecordSink> readRecords)
+            throws IOException {
+        try {
+            RecordSink sink = readRecords.get();
+            writer.getSession().admitExports(sink);
+            return sink;
+        } catch (IOException e) {
+            throw new IOException(e.getMessage() + "; nothing was imported", e);
+        }
+    }
+
+    private static boolean hasSameRecords(RecordSink sink, RecordSink other) {
+        return sink.getEdgeCount() == other.getEdgeCount()
+                && sink.getBadRowCount() == other.getBadRowCount()
+                && sink.getBans().getBannedNodes().equals(other.getBans().getBannedNodes());
+    }
+
+    private RecordSink readWithCheckpoint(
+            ClusterWriter writer, ResumableWriter resumableWriter, PrintWriter messageWriter) throws IOException {
         if (resumableWriter.getSkippedCount() > 0) {
             getErrorWriter().println("resuming after " + formatCount(resumableWriter.getSkippedCount(), "edge"));
         }
         try {
-            RecordSink sink = readInputs(writer, resumableWriter);
+            RecordSink sink = readInputs(resumableWriter, messageWriter);
             resumableWriter.verifyEndOfInput();
             writer.flush();
             return sink;
@@ -303,33 +376,14 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private RecordSink createSink(ClusterWriter writer, RecordSink.EdgeConsumer edgeConsumer) {
-        var sink = new RecordSink(input, edgeConsumer, getErrorWriter(), maxBadRowCount);
-        sink.getExports().setListener(writer.getSession());
+    private RecordSink readInputs(RecordSink.EdgeConsumer consumer, PrintWriter messageWriter) throws IOException {
+        var sink = new RecordSink(input, restrictRecords(consumer), messageWriter, maxBadRowCount);
+        InputReader.readInputs(inputFiles, input, sink);
         return sink;
     }
 
-    private RecordSink readInputs(ClusterWriter writer, RecordSink.EdgeConsumer edgeConsumer) throws IOException {
-        RecordSink sink = createSink(writer, edgeConsumer);
-        try {
-            InputReader.readInputs(inputFiles, input, sink);
-        } catch (IOException e) {
-            writer.getSession().announceFailure(sink.getExports());
-            throw e;
-        }
-        return sink;
-    }
-
-    private void previewEdge(Edge edge) {
-        if (previewCount < PREVIEW_EDGE_COUNT && !isJson) {
-            previewCount++;
-            getOutputWriter()
-                    .println(escapeText(edge.source())
-                            + '\t'
-                            + escapeText(edge.target())
-                            + '\t'
-                            + escapeText(edge.type()));
-        }
+    private RecordSink.EdgeConsumer restrictRecords(RecordSink.EdgeConsumer consumer) {
+        return isStream ? new EdgeStream(consumer, input.allowsIncompleteExport) : consumer;
     }
 
     private void printProgress(long edgeCount, long startNanos) {
@@ -358,82 +412,16 @@ public final class ImportCommand implements Callable<Integer> {
                 : "; the cluster refuses checks until the restore is whole, or 'cluster end-restore' ends it";
     }
 
-    /** A restore that only awaits the other shards' files is no failure. */
-    private void reportUnfinishedWork(RecordSink sink, ClusterWriter.Result result) {
-        RestoreStatus restore = result.incompleteRestore();
-        for (String node : result.skippedNodes()) {
-            getErrorWriter()
-                    .println("skipped " + escapeText(node)
-                            + ": this cluster has the opposite ban decision; in the input it is "
-                            + describeState(sink, node));
-        }
-        for (String node : result.replacedUnbanNodes()) {
-            getErrorWriter()
-                    .println(
-                            "skipped " + escapeText(node)
-                                    + ": its unban from an earlier import, which may be newer than this input's ban; it is banned");
-        }
-        if (result.hasWithheldBans()) {
-            getErrorWriter()
-                    .println("stored no ban of the exports, because a bad row may be a ban change; import an intact"
-                            + " copy, or pass --allow-incomplete-export to store the bans that can be read");
-        }
-        List<ExportSummary> exports = sink.getExports().getCompleteFiles();
-        if (restore != null && !exports.isEmpty() && ClusterWriter.isExact(sink) && isMixed(restore, exports)) {
-            throw new IllegalArgumentException(RestoreSession.describeMismatch(restore.description()));
-        } else if (restore != null) {
-            getErrorWriter().println(restore.description());
-            getErrorWriter()
-                    .println("to end it as it is, run with the admin token: stitchgraph cluster end-restore --url "
-                            + connection.getUrls().getFirst());
-        }
+    private ImportReport createReport(RecordSink sink, ClusterWriter.Result result) {
+        return new ImportReport(sink, result, getOutputWriter(), getErrorWriter());
     }
 
-    /** Only another file can keep a whole export from ending the restore. */
-    private static boolean isMixed(RestoreStatus restore, List<ExportSummary> exports) {
-        boolean isWhole = exports.stream().anyMatch(ExportSummary::isWhole);
-        return isWhole
-                || restore.clusterIds().size() > 1
-                || restore.exportVersions().size() > 1
-                || exports.stream().anyMatch(export -> export.getVersion() < restore.newestVersion());
-    }
-
-    private static String describeState(RecordSink sink, String node) {
-        return sink.getBans().getState(node).banned() ? "banned" : "not banned";
-    }
-
-    private void printSummary(RecordSink sink, String verb, ClusterWriter.Result result) {
-        int banCount = result.banCount();
-        int skippedCount =
-                result.skippedNodes().size() + result.replacedUnbanNodes().size();
-        long version = result.version();
-        boolean hasVersion = version > 0;
-        if (isJson) {
-            getOutputWriter()
-                    .printf(
-                            Locale.ROOT,
-                            "{\"edgeCount\":%d,\"banCount\":%d,\"badRowCount\":%d,\"version\":%d,"
-                                    + "\"skippedNodeCount\":%d,\"restoreIncomplete\":%b,\"missingCellCount\":%d}%n",
-                            sink.getEdgeCount(),
-                            banCount,
-                            sink.getBadRowCount(),
-                            hasVersion ? version : null,
-                            skippedCount,
-                            result.incompleteRestore() != null,
-                            sink.getMissingCellCount());
-        } else {
-            getOutputWriter()
-                    .println(verb + " " + formatCount(sink.getEdgeCount(), "edge")
-                            + (banCount == 0 ? "" : " and " + formatCount(banCount, "ban"))
-                            + (skippedCount == 0
-                                    ? ""
-                                    : ", skipped the ban state of " + formatCount(skippedCount, "node"))
-                            + (hasVersion ? " (version " + version + ")" : "")
-                            + (sink.getMissingCellCount() == 0
-                                    ? ""
-                                    : "; skipped " + formatCount(sink.getMissingCellCount(), "missing value")));
-        }
-        getOutputWriter().flush();
+    private void reportResult(RecordSink sink, ClusterWriter.Result result) {
+        ImportReport report = createReport(sink, result);
+        report.printSummary("imported", isJson);
+        report.printSkippedNodes();
+        boolean hasDirectory = files.stream().map(Path::of).anyMatch(Files::isDirectory);
+        report.checkRestore(isRestore, hasDirectory, connection.getUrls().getFirst());
     }
 
     private PrintWriter getOutputWriter() {

@@ -93,9 +93,6 @@ final class ExportFormats {
                 json.writeNumberField("shard", origin.shard());
             }
             json.writeNumberField("shardCount", origin.shardCount());
-            if (origin.historyId() != null) {
-                json.writeStringField("historyId", origin.historyId());
-            }
         }
     }
 

@@ -345,7 +345,7 @@ class DeploymentIT {
                 """);
         try (var reader = createClient(1, readToken("read"))) {
             reader.readVersion();
-            assertRefused(() -> reader.beginRestoreFile(1), ErrorCode.PERMISSION_DENIED);
+            assertRefused(() -> reader.beginRestore(0, null, 1, false), ErrorCode.PERMISSION_DENIED);
             assertThat(runCommand("import", url, caFile, writeToken, firstShard))
                     .contains("lacks 1 of 2 shards");
             assertThat(runFailingCommand("cluster", "end-restore", url, caFile, writeToken))

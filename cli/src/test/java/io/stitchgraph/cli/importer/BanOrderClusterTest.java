@@ -15,11 +15,15 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,6 +31,7 @@ import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.lang3.ThreadUtils;
+import org.apache.commons.lang3.function.Failable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,25 +81,70 @@ class BanOrderClusterTest {
     }
 
     @Test
-    void writesTheBansOfAPipeBeforeItsLaterEdgesAndDespiteAStop() {
-        long startVersion = client.readVersion();
-        List<String> ids = IntStream.range(0, 900).mapToObj(Integer::toString).toList();
-        String rows =
-                ids.stream().map(id -> formatBan(id) + formatEdge(id)).collect(Collectors.joining()) + "{\"source\":";
-        InputStream original = System.in;
-        System.setIn(new ByteArrayInputStream(rows.getBytes(StandardCharsets.UTF_8)));
-        try {
-            assertThat(runCommand(cluster, "import", "--max-bad-rows=0").exitCode())
-                    .isEqualTo(1);
-        } finally {
-            System.setIn(original);
+    void storesNothingOfAPipeThatStops() {
+        String rows = IntStream.range(0, 900)
+                .mapToObj(index -> formatBan("p" + index) + formatEdge("p" + index))
+                .collect(Collectors.joining());
+
+        try (var _ = new RestoreTestBase.StandardInput(
+                (rows + "{\"source\":").lines().toList())) {
+            assertThat(runCommand(cluster, "import", "--max-bad-rows=0").error())
+                    .contains("nothing was imported");
         }
 
-        assertNeverApproved(startVersion, ids.stream().map(id -> "card:" + id).toList());
+        assertThat(client.readComponents(List.of("account:p0", "card:p0"), ReadMode.FRESH)
+                        .components())
+                .noneMatch(Component::exists);
     }
 
     @Test
-    @ExpectedToFail("a pipe is read once, and its edges are written before the rest of it is known")
+    void streamsEdgesBeforeThePipeEndsAndStopsAtABan() throws Exception {
+        var producer = new PipedOutputStream();
+        InputStream original = System.in;
+        System.setIn(new PipedInputStream(producer, 1 << 20));
+        try (producer) {
+            var result = CompletableFuture.supplyAsync(
+                    () -> runCommand(cluster, "import", "--stream"), Thread::startVirtualThread);
+            producer.write((formatEdge("feed").repeat(1000) + formatEdge("last")).getBytes(StandardCharsets.UTF_8));
+            producer.flush();
+            while (!client.readComponent("card:last", ReadMode.FRESH)
+                    .component()
+                    .exists()) {
+                assertThat(result).isNotDone();
+                Thread.sleep(20);
+            }
+
+            producer.write((formatBan("feed") + formatEdge("after")).getBytes(StandardCharsets.UTF_8));
+            producer.close();
+
+            assertThat(result.join().exitCode()).isOne();
+            assertThat(result.join().error()).contains("--stream takes only edges");
+        } finally {
+            System.setIn(original);
+        }
+        assertThat(client.readComponent("card:after", ReadMode.FRESH)
+                        .component()
+                        .exists())
+                .isFalse();
+    }
+
+    @Test
+    void failsIfAFileChangesAfterItsCheck() throws IOException {
+        Path file = Files.writeString(directory.resolve("growing.jsonl"), formatBan("g0") + formatEdge("g0"));
+        try (var proxy = new InterceptingProxy(cluster.getUrls().getFirst(), Failable.asPredicate(path -> {
+            if (path.endsWith("/bans")) {
+                Files.writeString(file, formatBan("grown"), StandardOpenOption.APPEND);
+            }
+            return true;
+        }))) {
+            var result = runCommand(proxy.getUrl(), "import", "--no-discovery", file.toString());
+
+            assertThat(result.exitCode()).isOne();
+            assertThat(result.error()).contains("the input has changed since it was checked");
+        }
+    }
+
+    @Test
     void writesTheBansOfAPipeBeforeItsEarlierEdges() {
         long startVersion = client.readVersion();
         // With one edge in flight, the first one is acknowledged before the ban is read.
@@ -110,8 +160,8 @@ class BanOrderClusterTest {
     void keepsLaterDecisionsWhenCheckpointResumes() throws IOException {
         String[] command = {"import", "--max-bad-rows=0", "--checkpoint=" + directory.resolve("resume.checkpoint")};
         String rows = formatBan("r1") + formatUnban("r2") + formatEdge("r1").repeat(300);
-        try (var _ = new RestoreTestBase.StandardInput((rows + "{").lines().toList())) {
-            assertThat(runCommand(cluster, command).exitCode()).isEqualTo(1);
+        try (var _ = new RestoreTestBase.StandardInput(rows.lines().toList())) {
+            interruptBeforeEdges(command);
         }
         assertThat(List.of("r1", "r2")).filteredOn(id -> isBanned(id)).containsExactly("r1");
         client.writeBans(List.of("account:r1"), false);
@@ -137,8 +187,8 @@ class BanOrderClusterTest {
             "import", "--max-bad-rows=0", "--checkpoint=" + inputs.resolve("progress"), inputs.toString()
         };
         String rows = "source,target\n" + "first:1,card:first\n".repeat(300);
-        Files.writeString(inputs.resolve("edges.csv"), rows + "first:1\n");
-        assertThat(runCommand(cluster, command).exitCode()).isEqualTo(1);
+        Files.writeString(inputs.resolve("edges.csv"), rows);
+        interruptBeforeEdges(command);
         assertThat(inputs.resolve("progress")).exists();
         Files.writeString(inputs.resolve("edges.csv"), rows + "first:1,card:second\n");
 
@@ -156,6 +206,12 @@ class BanOrderClusterTest {
             var result = runCommand(proxy.getUrl(), "import", "--timeout-seconds=120", bans.toString());
 
             assertThat(result.exitCode()).as(result.error()).isZero();
+        }
+    }
+
+    private static void interruptBeforeEdges(String[] command) throws IOException {
+        try (var proxy = new InterceptingProxy(cluster.getUrls().getFirst(), path -> !path.endsWith("/edges"))) {
+            assertThat(runCommand(proxy.getUrl(), command).exitCode()).isOne();
         }
     }
 

@@ -163,7 +163,7 @@ class BulkImportClusterTest {
         runSuccessfully(cluster, "import", "--bulk", "--load-name=restore", export, unbans);
         client.writeBans(List.of("account:1"), true);
 
-        Result rerun = runCommand(cluster, "import", "--bulk", "--load-name=restore", export, unbans);
+        Result rerun = runCommand(cluster, "import", "--merge", "--bulk", "--load-name=restore", export, unbans);
 
         assertThat(rerun.error()).contains("skipped account:1");
         assertThat(client.readComponent("account:1", ReadMode.FRESH).component().banned())

@@ -29,11 +29,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs import and export against clusters of real processes. */
 @Timeout(300)
@@ -108,8 +111,10 @@ class ImportClusterIT {
         }
     }
 
-    @Test
-    void survivesLossOfOnlyNamedServer() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivesLossOfOnlyNamedServer(boolean isStream) throws Exception {
+        String type = "failover-" + isStream;
         AtomicBoolean wasKilled = new AtomicBoolean();
         InputStream killTrigger = new InputStream() {
             @Override
@@ -125,15 +130,14 @@ class ImportClusterIT {
         };
         InputStream originalInput = System.in;
         System.setIn(new SequenceInputStream(Collections.enumeration(List.of(
-                new ByteArrayInputStream(
-                        createPathRows("failover", 0, EDGE_COUNT / 2).getBytes(StandardCharsets.UTF_8)),
+                new ByteArrayInputStream(createPathRows(type, 0, EDGE_COUNT / 2).getBytes(StandardCharsets.UTF_8)),
                 killTrigger,
                 new ByteArrayInputStream(
-                        createPathRows("failover", EDGE_COUNT / 2, EDGE_COUNT).getBytes(StandardCharsets.UTF_8))))));
+                        createPathRows(type, EDGE_COUNT / 2, EDGE_COUNT).getBytes(StandardCharsets.UTF_8))))));
         try {
-            runSuccessfully(cluster, "import");
+            runSuccessfully(cluster, "import", "--stream=" + isStream);
             assertThat(wasKilled).isTrue();
-            assertThat(readSize(cluster, "failover:0")).isEqualTo(EDGE_COUNT + 1);
+            assertThat(readSize(cluster, type + ":0")).isEqualTo(EDGE_COUNT + 1);
         } finally {
             System.setIn(originalInput);
             cluster.startServers(Duration.ofMinutes(2));
@@ -147,7 +151,9 @@ class ImportClusterIT {
         String[] arguments = {"import", "--max-bad-rows=0", "--checkpoint=" + checkpoint, file.toString()};
         String rows = createPathRows("resume", 0, EDGE_COUNT);
         Files.writeString(file, createPathRows("resume", 0, 25_000) + "resume:1,null\n");
-        assertThat(runCommand(cluster, arguments).error()).contains("resume.csv:25001:");
+        // Only a stream stores the edges before a stop.
+        assertThat(runCommand(cluster, ArrayUtils.add(arguments, "--stream")).error())
+                .contains("resume.csv:25001:");
         assertThat(Checkpoint.read(checkpoint).edgeCount()).isEqualTo(20_000);
 
         Files.writeString(file, rows.replace("resume:7,", "changed:7,"));

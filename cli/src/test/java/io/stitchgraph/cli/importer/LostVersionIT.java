@@ -23,7 +23,7 @@ class LostVersionIT extends RestoreTestBase {
     private final AtomicInteger writeCount = new AtomicInteger();
 
     @ParameterizedTest
-    @CsvSource({"false, edges", "true, edges", "true, begin-file"})
+    @CsvSource({"false, edges", "true, edges", "true, /restore/begin"})
     void failsAfterRestoreOfDisk(boolean isExport, String firstLostCall) throws Exception {
         List<String> lines = isExport
                 ? new SourceHistory("a1", new Random(1)).createExport(40, SourceHistory.ALL_SHARDS, true)
@@ -50,7 +50,7 @@ class LostVersionIT extends RestoreTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"begin-file", "begin-bans", "/bans"})
+    @ValueSource(strings = {"/restore/begin", "read-bans", "/bans"})
     void storesNoEdgeAfterLossOfItsRestoreOrBan(String firstLostCall) throws Exception {
         String file = firstLostCall.equals("/bans")
                 ? writeFile(List.of("{\"node\":\"a:1\",\"banned\":true}", "{\"source\":\"a:1\",\"target\":\"b:1\"}"))
@@ -84,10 +84,10 @@ class LostVersionIT extends RestoreTestBase {
 
     @Test
     void acceptsRequiredVersionThatEndsOfTwoRestoresHaveSkipped() {
-        client.beginRestoreFile(1);
+        beginRestore();
         long version = client.readVersion();
         client.endRestore();
-        assertThat(client.beginRestoreFile(2)).isPresent();
+        beginRestore();
         client.endRestore();
         var edge = new Edge("a:1", "b:1");
 
@@ -97,7 +97,7 @@ class LostVersionIT extends RestoreTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"write-bans, finish-files, false", "begin-file, /v1/loads, true"})
+    @CsvSource({"/bans, finish-files, false", "/edges, finish-files, false", "/restore/begin, /v1/loads, true"})
     void keepsRestoreOpenAfterLossBeforeCall(String firstLostCall, String nextCall, boolean isBulk) throws Exception {
         String file =
                 isBulk ? writeFile(new SourceHistory("a1", new Random(1)).createExport(40, 0, true)) : writeExport();
@@ -110,7 +110,7 @@ class LostVersionIT extends RestoreTestBase {
 
     @Test
     void acceptsRequiredVersionThatOnlyEndOfRestoreHasSkipped() {
-        client.beginRestoreFile(1);
+        beginRestore();
         long version = client.writeBans(List.of("a:1"), true);
         client.endRestore();
         var edge = new Edge("a:1", "b:1");
@@ -126,7 +126,7 @@ class LostVersionIT extends RestoreTestBase {
     @Test
     void succeedsAcrossEndOfRestore() throws Exception {
         client.writeEdges(List.of(new Edge("a:0", "b:0")));
-        client.beginRestoreFile(1, "a1", true);
+        beginRestore();
 
         var result = runIntercepted(
                 path -> {

@@ -106,15 +106,13 @@ class RestoreClusterIT {
     }
 
     @Test
-    void refusesUntilEveryShardOfTheNewestVersionIsLoaded() {
+    void refusesUntilEveryShardOfOneVersionIsLoaded() {
         assertThat(runSuccessfully(restored, "import", getPath("older0")).error())
                 .contains("lacks 1 of 2 shards (1)");
         assertRefused("lacks 1 of 2 shards (1)");
         Result mixed = runCommand(restored, "import", getPath("1.gz"));
         assertThat(mixed.exitCode()).isOne();
         assertThat(mixed.error()).contains("different clusters or versions");
-        assertRefused("at version " + exportVersion + " lacks 1 of 2 shards (0)");
-        assertThat(runCommand(restored, "import", getPath("older1")).exitCode()).isOne();
         assertRefused("at version " + exportVersion + " lacks 1 of 2 shards (0)");
         Result status = runCommand(restored, "status", "--check");
         assertThat(status.exitCode()).isOne();
@@ -126,7 +124,7 @@ class RestoreClusterIT {
     }
 
     @Test
-    void restoresInParallelAndThenKeepsNewerDecisions() {
+    void restoresInParallelAndThenMergesOnlyOnRequest() {
         Stream.of("0.gz", "1.gz")
                 .map(name -> CompletableFuture.runAsync(
                         () -> runSuccessfully(restored, "import", getPath(name)), Thread::startVirtualThread))
@@ -136,13 +134,18 @@ class RestoreClusterIT {
         runSuccessfully(restored, "ban", "only:unbanned");
         runSuccessfully(restored, "unban", "path:7");
 
-        assertThat(runSuccessfully(restored, "import", getPath("whole")).error())
-                .contains("skipped only:unbanned", "skipped path:7");
+        assertThat(runCommand(restored, "import", getPath("whole")).error())
+                .contains("--merge", "nothing was imported");
+        assertThat(runSuccessfully(restored, "import", "--merge", getPath("whole"))
+                        .error())
+                .contains(
+                        "{\"node\":\"only:unbanned\",\"banned\":false,\"conflict\":\"kept_ban\"}",
+                        "{\"node\":\"path:7\",\"banned\":false,\"conflict\":\"overridden_unban\"}");
 
         assertThat(client.readComponents(List.of("only:unbanned", "path:7"), ReadMode.FRESH)
                         .components())
                 .extracting(Component::banned)
-                .containsExactly(true, false);
+                .containsExactly(true, true);
     }
 
     @Test
@@ -152,42 +155,23 @@ class RestoreClusterIT {
         String[] arguments = {
             "import", "--no-discovery", "--checkpoint=" + checkpoint, "--completes-restore", file.toString()
         };
-        try (var proxy = new InterceptingProxy(restored.getUrls().getFirst(), path -> !path.endsWith("write-bans"))) {
+        try (var proxy = new InterceptingProxy(restored.getUrls().getFirst(), path -> !path.endsWith("finish-files"))) {
             assertThat(runCommand(proxy.getUrl(), arguments).exitCode()).isOne();
         }
-        assertRefused("no file has been loaded to its end");
+        assertRefused("no export is known to be loaded whole");
         long storedCount = Checkpoint.read(checkpoint).edgeCount();
         assertThat(storedCount).isGreaterThanOrEqualTo(20_000);
-
-        assertThat(runSuccessfully(restored, arguments).error())
-                .contains("resuming after " + TerminalText.formatCount(storedCount, "edge"));
-
-        assertRestored();
-    }
-
-    @Test
-    void resumesAnInterruptedExportOfRelease030() throws IOException {
-        List<String> lines = exportInReleasedFormat();
-        String checkpoint = "--checkpoint=" + getPath("checkpoint");
-        // A truncated file would be refused before its first edge.
-        try (var _ = new RestoreTestBase.StandardInput(lines.subList(0, lines.size() - 1))) {
-            assertThat(runCommand(restored, "import", checkpoint).error())
-                    .contains("its last line is missing", "refuses checks");
-        }
-        assertRefused("no file has been loaded to its end");
-        Path file = Files.write(directory.resolve("released"), lines);
         // After a restore of its disks, the cluster has the same restore and lacks the checkpoint's version.
         Path lostCheckpoint = Files.writeString(
                 directory.resolve("lost"),
-                Files.readString(Path.of(getPath("checkpoint")))
+                Files.readString(checkpoint)
                         .replaceFirst("version=\\d+", "version=" + (client.readVersion() + 1_000_000)));
         assertThat(runCommand(restored, "import", "--checkpoint=" + lostCheckpoint, file.toString())
                         .error())
-                .contains("cannot skip the 20000 edges", "lacks version");
+                .contains("cannot skip the " + storedCount + " edges", "lacks version");
 
-        assertThat(runSuccessfully(restored, "import", checkpoint, "--completes-restore", file.toString())
-                        .error())
-                .contains("resuming after 20,000 edges");
+        assertThat(runSuccessfully(restored, arguments).error())
+                .contains("resuming after " + TerminalText.formatCount(storedCount, "edge"));
 
         assertRestored();
     }
@@ -198,9 +182,10 @@ class RestoreClusterIT {
         Path edges = writeReleasedExport("edges", 2, "{'source':'path:0','target':'path:1','type':'link','version':1}");
         Path bans = writeReleasedExport("bans", 2, "{'node':'path:1','banned':true,'version':2}");
         for (Path file : List.of(edges, bans)) {
-            assertThat(runSuccessfully(restored, "import", file.toString()).error())
+            assertThat(runSuccessfully(restored, "import", "--restore", file.toString())
+                            .error())
                     .contains("--completes-restore", "stitchgraph cluster end-restore --url http");
-            assertRefused("may lack shards");
+            assertRefused("no export is known to be loaded whole");
         }
 
         runSuccessfully(restored, "import", "--completes-restore", bans.toString());
@@ -221,9 +206,9 @@ class RestoreClusterIT {
         Path file = writeReleasedExport(
                 "released", version, records.get(firstIndex), records.get(secondIndex), records.get(thirdIndex));
 
-        runSuccessfully(restored, "import", file.toString());
+        assertThat(runCommand(restored, "import", file.toString()).exitCode()).isEqualTo(isProven ? 0 : 1);
         if (!isProven) {
-            assertRefused("may lack shards");
+            assertRefused("no export is known to be loaded whole");
             runSuccessfully(restored, "import", "--completes-restore", file.toString());
         }
 
@@ -252,12 +237,14 @@ class RestoreClusterIT {
         String text = Files.readString(Path.of(getPath("whole")))
                 .replace("\"path:7\",\"banned\":true", "\"path:7\",\"banned\":tru");
         Path file = Files.writeString(directory.resolve("damaged"), text);
-        assertThat(runCommand(restored, "import", file.toString()).exitCode()).isOne();
+        assertThat(runCommand(restored, "import", "--restore", "--allow-incomplete-export", file.toString())
+                        .exitCode())
+                .isOne();
         client.close();
         restored.stop();
         restored.startServers(Duration.ofMinutes(2));
         client = new StitchgraphClient(createOptions(restored).setMaxAttempts(1));
-        assertRefused("no file has been loaded to its end");
+        assertRefused("no export is known to be loaded whole");
 
         runSuccessfully(restored, "cluster", "end-restore");
 

@@ -24,13 +24,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs generated sequences of imports. After each run the cluster must refuse reads, or have nothing of any export, or have
- * all of one export that the runs have covered, with exactly its bans and the newer decisions.
+ * all edges and bans of one export that the runs have covered. Every other ban is from an attempted export or a decision.
  * -Dstitchgraph.firstSeed and -Dstitchgraph.seedCount select other sequences.
  */
 class RestoreModelIT extends RestoreTestBase {
     private static final int MAX_RUN_COUNT = 10;
-    /** A user's unban precedes an older export, and a killed run of a newer one that bans the node. */
-    private static final long KILLED_RUN_SEED = 236;
 
     private static final Edge PAYMENT = new Edge("account:early", "card:early");
 
@@ -40,22 +38,22 @@ class RestoreModelIT extends RestoreTestBase {
     private final Set<Part> coveredShards = new HashSet<>();
     /** Those of coveredShards whose run has printed its summary, on which an operator can rely. */
     private final Set<Part> loadedShards = new HashSet<>();
-    /** The possible states of each node with a new decision. */
-    private final Map<String, Set<Boolean>> decisions = new HashMap<>();
+    /** The nodes that a user or a ban list has banned. */
+    private final Set<String> decidedBans = new HashSet<>();
+    /** The nodes whose unban may follow the last export that bans them. */
+    private final Set<String> decidedUnbans = new HashSet<>();
 
-    private final Set<SourceHistory> attemptedSources = new HashSet<>();
+    private final Set<Part> attemptedParts = new HashSet<>();
     private final StringBuilder trace = new StringBuilder();
     private Random random;
     private SourceHistory production;
     private SourceHistory other;
     private boolean isNamed;
+    private boolean hasPayment;
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("stitchgraph.firstSeed", 1);
-        return LongStream.concat(
-                        LongStream.of(KILLED_RUN_SEED),
-                        LongStream.range(firstSeed, firstSeed + Long.getLong("stitchgraph.seedCount", 10)))
-                .distinct();
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("stitchgraph.seedCount", 10));
     }
 
     @ParameterizedTest
@@ -66,7 +64,8 @@ class RestoreModelIT extends RestoreTestBase {
         other = new SourceHistory("b2", random);
         isNamed = random.nextInt(3) > 0;
         boolean hasOtherCluster = random.nextInt(4) == 0;
-        if (random.nextBoolean()) {
+        hasPayment = random.nextBoolean();
+        if (hasPayment) {
             client.writeEdges(List.of(PAYMENT));
         }
         for (int runCount = 0; runCount < MAX_RUN_COUNT; runCount++) {
@@ -74,7 +73,7 @@ class RestoreModelIT extends RestoreTestBase {
                 String node = pickAccount();
                 boolean banned = random.nextBoolean();
                 client.writeBans(List.of(node), banned);
-                decisions.put(node, new HashSet<>(Set.of(banned)));
+                (banned ? decidedBans : decidedUnbans).add(node);
                 trace.append("%nanalyst %s=%b".formatted(node, banned));
             }
             runGeneratedImport(pickParts(hasOtherCluster));
@@ -83,12 +82,16 @@ class RestoreModelIT extends RestoreTestBase {
             }
         }
 
-        Result result = runImport(writeFile(production.createExport(LAST_VERSION, ALL_SHARDS, isNamed)));
+        Result result = runImport(
+                "--restore",
+                "--completes-restore",
+                writeFile(production.createExport(LAST_VERSION, ALL_SHARDS, isNamed)));
+        attemptedParts.add(new Part(production, LAST_VERSION, ALL_SHARDS));
         recordResult(result);
         coveredShards.addAll(listShards(List.of(new Part(production, LAST_VERSION, ALL_SHARDS))));
 
-        assertThat(isRestored() || attemptedSources.contains(other))
-                .as("the newest whole export ends the restore: %s", trace)
+        assertThat(isRestored())
+                .as("a whole export ends the restore: %s", trace)
                 .isTrue();
     }
 
@@ -109,7 +112,7 @@ class RestoreModelIT extends RestoreTestBase {
         List<List<String>> files = parts.stream()
                 .map(part -> part.source().createExport(part.version(), part.shard(), isNamed))
                 .toList();
-        parts.forEach(part -> attemptedSources.add(part.source()));
+        attemptedParts.addAll(parts);
         boolean isPiped = random.nextInt(4) == 0;
         int fault = random.nextInt(8);
         boolean isDamaged = fault < 2;
@@ -127,6 +130,10 @@ class RestoreModelIT extends RestoreTestBase {
             IntStream.range(0, 3).forEach(_ -> rows.put(pickAccount(), random.nextBoolean()));
             rows.forEach((node, banned) -> lines.add(node + "," + banned));
             arguments.add(random.nextInt(arguments.size() + 1), writeFile(lines));
+        }
+        boolean isForced = random.nextInt(4) < (hasPayment ? 3 : 1);
+        if (isForced) {
+            arguments.add("--restore");
         }
         if (!isKilled && random.nextInt(5) == 0) {
             arguments.add("--bulk");
@@ -164,15 +171,20 @@ class RestoreModelIT extends RestoreTestBase {
         if (isLoaded) {
             loadedShards.addAll(listShards(parts));
         }
-        rows.forEach((node, banned) -> {
-            if (result.exitCode() == 0) {
-                decisions.put(node, new HashSet<>(Set.of(banned)));
-            } else {
-                decisions.put(node, Set.of(true, false));
-            }
-        });
+        if (isLoaded) {
+            decidedUnbans.removeIf(node -> parts.stream()
+                    .anyMatch(part -> part.source().isBanned(node, part.version())
+                            && (part.shard() == ALL_SHARDS || part.shard() == ACCOUNTS.indexOf(node) % SHARD_COUNT)));
+        }
+        rows.forEach((node, banned) -> (banned ? decidedBans : decidedUnbans).add(node));
         recordResult(result);
         assertThat(isDamaged && result.exitCode() == 0).as("%s", trace).isFalse();
+        if (result.exitCode() == 0 && !isForced && isRestoring()) {
+            assertThat(parts)
+                    .as("only single shards leave the cluster closed: %s", trace)
+                    .matches(_ ->
+                            isNamed ? parts.stream().noneMatch(part -> part.shard() == ALL_SHARDS) : parts.size() > 1);
+        }
     }
 
     private void recordResult(Result result) {
@@ -198,20 +210,23 @@ class RestoreModelIT extends RestoreTestBase {
         Set<Edge> edges = readEdges();
         edges.remove(PAYMENT);
         List<String> bannedNodes = readBannedAccounts();
+        assertThat(bannedNodes)
+                .as("%s", trace)
+                .allMatch(node -> decidedBans.contains(node)
+                        || attemptedParts.stream()
+                                .anyMatch(part -> part.source().isBanned(node, part.version())));
         if (edges.isEmpty()) {
-            assertThat(decisions.keySet()).as("%s", trace).containsAll(bannedNodes);
+            assertThat(decidedBans).as("%s", trace).containsAll(bannedNodes);
             return false;
         }
-        SourceHistory source = production.getEdges(LAST_VERSION).containsAll(edges) ? production : other;
-        assertThat(source.getEdges(LAST_VERSION)).as("%s", trace).containsAll(edges);
-        assertThat(LongStream.of(30, 60, LAST_VERSION))
-                .as("banned: %s, decisions: %s%s", bannedNodes, decisions, trace)
-                .anyMatch(version -> hasAllShards(coveredShards, source, version)
-                        && edges.containsAll(source.getEdges(version))
+        assertThat(attemptedParts)
+                .as("banned: %s%s", bannedNodes, trace)
+                .anyMatch(part -> hasAllShards(coveredShards, part.source(), part.version())
+                        && edges.containsAll(part.source().getEdges(part.version()))
                         && ACCOUNTS.stream()
-                                .allMatch(node -> decisions
-                                        .getOrDefault(node, Set.of(source.isBanned(node, version)))
-                                        .contains(bannedNodes.contains(node))));
+                                .filter(node ->
+                                        part.source().isBanned(node, part.version()) && !decidedUnbans.contains(node))
+                                .allMatch(bannedNodes::contains));
         return true;
     }
 

@@ -2,6 +2,7 @@ package io.stitchgraph.cli.importer;
 
 import static io.stitchgraph.cli.importer.SourceHistory.ACCOUNTS;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.cli.cluster.TestPorts;
@@ -52,6 +53,10 @@ abstract class RestoreTestBase {
         client.close();
         singleAttemptClient.close();
         cluster.delete();
+    }
+
+    void beginRestore() {
+        assertThat(client.beginRestore(client.readVersion(), null, 0, true)).isPresent();
     }
 
     String writeFile(List<String> lines) throws IOException {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
-import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.api.ReadMode;
 import java.io.IOException;
 import java.util.Objects;
@@ -90,13 +89,13 @@ final class ExportStream {
                     }
                     GraphJson.writeExportLines(json, chunk);
                     if (next == null) {
-                        writeLastLine(json, chunk.historyId());
+                        writeLastLine(json);
                     }
                 },
                 lines -> exchange.writeStream(lines, () -> fetchChunk(next)));
     }
 
-    private void writeLastLine(JsonGenerator json, @Nullable HistoryId historyId) throws IOException {
+    private void writeLastLine(JsonGenerator json) throws IOException {
         json.writeStartObject();
         json.writeBooleanField("end", true);
         json.writeNumberField("version", version);
@@ -106,9 +105,6 @@ final class ExportStream {
             json.writeNumberField("shard", shardId);
         }
         json.writeNumberField("shardCount", cluster.shardCount());
-        if (historyId != null) {
-            json.writeStringField("historyId", historyId.formatText());
-        }
         json.writeEndObject();
         json.writeRaw('\n');
     }

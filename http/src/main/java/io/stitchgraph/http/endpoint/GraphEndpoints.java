@@ -63,13 +63,11 @@ public final class GraphEndpoints {
                                 result.nodes().size(), json -> GraphJson.writeEdgeWriteFields(json, write, result))));
     }
 
-    void writeBans(Query query, Exchange exchange, boolean isFromExport) {
+    void writeBans(Query query, Exchange exchange) {
         exchange.reserveEdgeWrite();
         boolean allowPlaceholders = query.getBoolean("allowPlaceholders");
         exchange.parseBody(
-                reader -> isFromExport
-                        ? RestoreEndpoints.parseExportBans(reader)
-                        : requests.parseBanWrite(reader, exchange.getIdempotencyKey()),
+                reader -> requests.parseBanWrite(reader, exchange.getIdempotencyKey()),
                 write -> calls.writeBans(
                         exchange,
                         write,

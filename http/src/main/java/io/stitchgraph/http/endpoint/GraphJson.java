@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadStamp;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
@@ -55,6 +56,14 @@ final class GraphJson {
             }
             json.writeEndArray();
         }
+    }
+
+    static void writeKeysField(JsonGenerator json, String name, List<byte[]> keys) throws IOException {
+        json.writeArrayFieldStart(name);
+        for (byte[] key : keys) {
+            json.writeUTF8String(key, 0, key.length);
+        }
+        json.writeEndArray();
     }
 
     static void writeNodeFields(JsonGenerator json, Components.NodeState node) throws IOException {

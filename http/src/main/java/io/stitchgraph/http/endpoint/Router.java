@@ -24,7 +24,7 @@ public record Router(
     private void callEndpoint(Route route, Query query, Exchange exchange) {
         switch (route) {
             case EDGES -> graph.writeEdges(query, exchange);
-            case BANS -> graph.writeBans(query, exchange, false);
+            case BANS -> graph.writeBans(query, exchange);
             case NODES -> graph.writeNodes(query, exchange);
             case CONNECTED -> graph.readConnected(query, exchange);
             case COMPONENT -> graph.readComponent(query, exchange);
@@ -40,9 +40,7 @@ public record Router(
             case OPERATIONS -> operations.listOperations(query, exchange);
             case OPERATION -> operations.getOperation(query, exchange);
             case CANCEL_OPERATION -> operations.cancelOperation(query, exchange);
-            case BEGIN_RESTORE_FILE -> restore.beginFile(query, exchange);
-            case BEGIN_RESTORE_BANS -> restore.beginBans(query, exchange);
-            case WRITE_EXPORT_BANS -> graph.writeBans(query, exchange, true);
+            case BEGIN_RESTORE -> restore.beginRestore(query, exchange);
             case READ_RESTORE_BANS -> restore.readBans(query, exchange);
             case FINISH_RESTORE_FILES -> restore.finishFiles(query, exchange);
             case END_RESTORE -> restore.endRestore(query, exchange);

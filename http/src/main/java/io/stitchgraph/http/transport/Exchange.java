@@ -85,7 +85,7 @@ public final class Exchange extends ApiCall {
         }
         if (contentLength > 0 || head.isChunked()) {
             reservation.checkCapacity(contentLength);
-            if (route == Route.EDGES || route == Route.BANS || route == Route.WRITE_EXPORT_BANS) {
+            if (route == Route.EDGES || route == Route.BANS) {
                 reservation.checkBatch(contentLength);
             }
             if (route.acceptsBody() && !head.isJson() && !(route == Route.LOAD_EDGES && head.isBinary())) {

@@ -1,34 +1,21 @@
 package io.stitchgraph.importer.read;
 
-import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ExportFile;
 import io.stitchgraph.client.ExportOrigin;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the lines of one export have shown so far. Its parsing thread changes it. */
 public final class ExportSummary {
-    private static final int SAMPLE_SIZE = 100;
-
     /** No ban change can follow an edge in one shard. */
     private static final long AFTER_EDGE = Long.MAX_VALUE;
 
-    private final long fileId;
-    /** A node without an edge is a self loop here. */
-    private final List<Edge> sample = new ArrayList<>();
-
-    private int sampledEdgeCount;
     private long version;
     private @Nullable ExportOrigin origin;
     private long minBanVersion;
     private boolean hasEdgeLine;
     private boolean hasNodeLine;
+    private boolean hasLastLine;
     private boolean hasSeveralShards;
-
-    public ExportSummary(long fileId) {
-        this.fileId = fileId;
-    }
 
     void addEdgeLine(long edgeVersion) {
         hasEdgeLine = true;
@@ -51,58 +38,37 @@ public final class ExportSummary {
         version = Math.max(version, nodeVersion);
     }
 
-    void addLastLine(long exportVersion, @Nullable ExportOrigin exportOrigin) {
+    /** Notes a last line, whether or not it is valid. */
+    void addLastLine() {
+        hasLastLine = true;
+    }
+
+    void setOrigin(long exportVersion, @Nullable ExportOrigin exportOrigin) {
         version = exportVersion;
         origin = exportOrigin;
     }
 
-    void sampleEdge(Edge edge) {
-        if (sampledEdgeCount < SAMPLE_SIZE) {
-            sampledEdgeCount++;
-            sample.add(edge);
-        }
-    }
-
-    void sampleNode(String node) {
-        if (sample.size() - sampledEdgeCount < SAMPLE_SIZE) {
-            sample.add(new Edge(node, node));
-        }
-    }
-
-    public List<Edge> getSample() {
-        return sample;
-    }
-
-    boolean hasFullSample() {
-        return sampledEdgeCount == SAMPLE_SIZE;
-    }
-
     /** Other programs also write edges with a version, or bans with one, but only an export has both in one file. */
-    boolean hasBothKindsOfLine() {
-        return hasEdgeLine && hasNodeLine;
+    public boolean isCertainExport() {
+        return hasLastLine || (hasEdgeLine && hasNodeLine);
     }
 
     /** An export has one shard or all of them, so two shards prove that a file of release 0.3.0 is whole. */
     public boolean isWhole() {
-        return origin == null ? hasSeveralShards : origin.shard() == null;
+        return origin == null ? hasSeveralShards : origin.shard() == null || origin.shardCount() == 1;
     }
 
-    public long getFileId() {
-        return fileId;
-    }
-
-    /** Before the last line, returns the highest version of a record. */
+    /** Without a valid last line, returns the highest version of a record. */
     public long getVersion() {
         return version;
     }
 
-    /** Returns null before the last line, and for a file of release 0.3.0. */
-    @Nullable
-    public String findClusterId() {
+    /** Returns null without a valid last line, and for a file of release 0.3.0. */
+    public @Nullable String findClusterId() {
         return origin == null ? null : origin.clusterId();
     }
 
     public ExportFile createFile() {
-        return new ExportFile(fileId, version, origin);
+        return new ExportFile(version, origin);
     }
 }

@@ -88,11 +88,18 @@ public final class InputFiles implements Closeable {
         }
     }
 
-    /** Follows the first visit. Copies the rest of each compressed or archived pipe, so that it can be verified. */
-    public void copyPackedPipes() throws IOException {
+    /** Follows the first visit. Copies the rest of each pipe, so that it can be read twice like a file. */
+    public void copyPipes() throws IOException {
         for (Source source : sources) {
-            if (source.pipe() != null && source.pipe().isPacked) {
-                source.pipe().copyRemainder();
+            try {
+                if (source.pipe() != null) {
+                    source.pipe().copyRemainder();
+                }
+            } catch (IOException e) {
+                throw new IOException(
+                        "cannot copy " + source.name() + " to " + System.getProperty("java.io.tmpdir") + ": "
+                                + e.getMessage() + "; set TMPDIR, or pass --bulk or --stream",
+                        e);
             }
         }
     }
@@ -216,7 +223,6 @@ public final class InputFiles implements Closeable {
 
         private final BufferedInputStream stream;
         private @Nullable PipeCopy copy;
-        private boolean isPacked;
         private boolean isCopied;
 
         Pipe(InputStream stream) {
@@ -232,7 +238,6 @@ public final class InputFiles implements Closeable {
 
         InputStream openStream() throws IOException {
             if (copy == null) {
-                isPacked = FileSignature.detect(stream) != FileSignature.TEXT;
                 copy = new PipeCopy();
                 return new TeeInputStream(CloseShieldInputStream.wrap(stream), copy);
             }

@@ -3,14 +3,21 @@ package io.stitchgraph.importer.read;
 import io.stitchgraph.importer.read.ColumnMapping.KeyColumn;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.function.FailableBiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,24 +32,61 @@ public final class InputReader implements Unpacker.Visitor {
             visitSource(index, new InputReader(options, sink, idSpaces.createSibling()), readBytes);
         }
 
-        /** Returns a sink with the bans of the rereadable sources. Reports their bad rows only if it throws. */
-        public RecordSink scanBans(long maxBadRowCount, PrintWriter errorWriter) throws IOException {
-            var messages = new StringWriter();
-            var sink = new RecordSink(options, _ -> {}, new PrintWriter(messages), maxBadRowCount);
-            try {
-                for (int index = 0; index < files.getSourceCount(); index++) {
-                    if (files.isRereadable(index)) {
-                        var reader = new InputReader(options, sink, idSpaces.createSibling());
-                        reader.skipsEdgeTables = true;
-                        visitSource(index, reader, new AtomicLong());
-                    }
-                }
-            } catch (IOException e) {
-                errorWriter.print(messages);
-                errorWriter.flush();
-                throw new IOException(e.getMessage() + "; nothing was imported", e);
-            }
+        /**
+         * Reads every source to its end, reports the bad rows, and returns all records but the edges.
+         *
+         * @param createConsumer returns the consumer for the source at an index
+         */
+        public RecordSink checkRows(
+                IntFunction<RecordSink.EdgeConsumer> createConsumer, long maxBadRowCount, PrintWriter errorWriter)
+                throws IOException {
+            var sink = new RecordSink(options, _ -> {}, errorWriter, maxBadRowCount);
+            readInParallel(
+                    sink, createConsumer, (index, sourceSink) -> readSource(index, sourceSink, new AtomicLong()));
+            files.verifyChecksums();
             return sink;
+        }
+
+        /** Reads only the exports among the regular files. */
+        public RecordSink scanExports(long maxBadRowCount, PrintWriter errorWriter) throws IOException {
+            var sink = new RecordSink(options, _ -> {}, errorWriter, maxBadRowCount);
+            readInParallel(sink, _ -> _ -> {}, (index, sourceSink) -> {
+                if (files.isRereadable(index) && options.readsExports()) {
+                    files.visitSource(index, new ExportVisitor(options, sourceSink), new AtomicLong());
+                }
+            });
+            return sink;
+        }
+
+        /** Adds the records of all sources to sink in their order, or throws the failure of the first one that has one. */
+        private void readInParallel(
+                RecordSink sink,
+                IntFunction<RecordSink.EdgeConsumer> createConsumer,
+                FailableBiConsumer<Integer, RecordSink, IOException> readSource)
+                throws IOException {
+            ExecutorService parsers =
+                    Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+            try {
+                List<Future<RecordSink>> results = new ArrayList<>();
+                for (int index = 0; index < files.getSourceCount(); index++) {
+                    int sourceIndex = index;
+                    RecordSink sourceSink = sink.createSibling(createConsumer.apply(index));
+                    results.add(parsers.submit(() -> {
+                        readSource.accept(sourceIndex, sourceSink);
+                        return sourceSink;
+                    }));
+                }
+                for (Future<RecordSink> result : results) {
+                    sink.addRecords(result.get());
+                }
+            } catch (ExecutionException e) {
+                throw ExceptionUtils.asRuntimeException(e.getCause());
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            } finally {
+                parsers.shutdownNow();
+            }
         }
 
         private void visitSource(int index, InputReader reader, AtomicLong readBytes) throws IOException {
@@ -61,7 +105,6 @@ public final class InputReader implements Unpacker.Visitor {
     private boolean hasReadHeaderlessTable;
     private List<Integer> lastKeyIndexes = List.of();
     private boolean hasReadContent;
-    private boolean skipsEdgeTables;
 
     private InputReader(InputOptions options, @Nullable RecordSink sink, IdSpaces idSpaces) {
         this.options = options;
@@ -230,7 +273,7 @@ public final class InputReader implements Unpacker.Visitor {
         table.checkMapping(mapping);
         IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, mapping);
         hasReadContent = true;
-        if (sink != null && (mapping.isBanList() || !skipsEdgeTables)) {
+        if (sink != null) {
             sink.beginInput(name, isPart, table.describeFormat() + "; " + mapping.describeMapping(sample));
             table.readRows(new RowMapper(mapping, idCheck, options, sink));
         }

@@ -55,7 +55,6 @@ final class JsonLinesParser {
         EDGE_COUNT,
         BAN_CHANGE_COUNT,
         CLUSTER_ID,
-        HISTORY_ID,
         SHARD,
         SHARD_COUNT
     }
@@ -103,7 +102,6 @@ final class JsonLinesParser {
                 Field.SHARD,
                 "shardcount",
                 Field.SHARD_COUNT));
-        fieldsByName.put("historyid", Field.HISTORY_ID);
         fieldsByName.put(getName(Field.TYPE).toLowerCase(Locale.ROOT), Field.TYPE);
         fieldsByName.put(getName(Field.SOURCE).toLowerCase(Locale.ROOT), Field.SOURCE);
         fieldsByName.put(getName(Field.TARGET).toLowerCase(Locale.ROOT), Field.TARGET);
@@ -228,20 +226,20 @@ final class JsonLinesParser {
                     ? "the line has the fields of an edge and of a ban change; pass --bans to read only its ban, or"
                             + " --source-column " + getName(Field.SOURCE) + " --link " + getName(Field.TARGET)
                             + " to read only its edge"
-                    : submitBanChange(line);
+                    : submitBanChange();
         }
         if (tokens.containsKey(Field.SOURCE) || tokens.containsKey(Field.TARGET)) {
             return submitEdge(line, edgeCheck);
         }
         if (tokens.get(Field.END) == JsonToken.VALUE_TRUE) {
-            enterExport(null);
+            enterExport().addLastLine();
             submitLastLine();
             exportEdgeCount = 0;
             exportBanChangeCount = 0;
             isInsideExport = false;
             return null;
         }
-        return tokens.containsKey(Field.NODE) ? submitBanChange(line) : submitEdge(line, edgeCheck);
+        return tokens.containsKey(Field.NODE) ? submitBanChange() : submitEdge(line, edgeCheck);
     }
 
     /** A table with both kinds of record has two nulls for the fields of the other kind. */
@@ -269,8 +267,7 @@ final class JsonLinesParser {
         String type = getKey(Field.TYPE);
         exportEdgeCount++;
         if (isExportEdge()) {
-            enterExport(line);
-            sink.getExports().addLine(line).addEdgeLine(getVersion());
+            enterExport().addEdgeLine(getVersion());
         }
         if (options.skipsMissing
                 && !isInsideExport
@@ -311,12 +308,11 @@ final class JsonLinesParser {
         return prefix == null ? id : prefix.concat(id);
     }
 
-    private @Nullable String submitBanChange(String line) throws IOException {
+    private @Nullable String submitBanChange() throws IOException {
         String node = getKey(Field.NODE);
         JsonToken banned = tokens.get(Field.BANNED);
         if (node != null && isBareNode()) {
-            enterExport(line);
-            sink.getExports().addLine(line).addNodeLine(getVersion());
+            enterExport().addNodeLine(getVersion());
             checkNoPrefix();
             sink.acceptBareNode(lineNumber, node);
             return null;
@@ -328,8 +324,7 @@ final class JsonLinesParser {
             return "a ban change needs a string 'node', a boolean 'banned' and optionally an integer 'version'";
         }
         if (isExportBanChange()) {
-            enterExport(line);
-            sink.getExports().addLine(line).addBanLine(getVersion(), banned == JsonToken.VALUE_TRUE);
+            enterExport().addBanLine(getVersion(), banned == JsonToken.VALUE_TRUE);
             exportBanChangeCount++;
         }
         checkNoPrefix();
@@ -366,12 +361,12 @@ final class JsonLinesParser {
                 && hasVersion();
     }
 
-    /** line is null for the last line. */
-    private void enterExport(@Nullable String line) throws IOException {
+    private ExportSummary enterExport() throws IOException {
         if (!isInsideExport) {
             isInsideExport = true;
-            sink.beginExport(line);
+            sink.beginExport();
         }
+        return sink.getExports().getOpenFile();
     }
 
     private void submitLastLine() throws IOException {
@@ -398,8 +393,7 @@ final class JsonLinesParser {
                             : new ExportOrigin(
                                     clusterId,
                                     shard == null ? null : Integer.valueOf(shard),
-                                    Integer.parseInt(shardCount),
-                                    texts.get(Field.HISTORY_ID)));
+                                    Integer.parseInt(shardCount)));
         }
     }
 

@@ -6,6 +6,8 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.apache.commons.io.output.ByteArrayOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,12 @@ final class PipeCopy extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
         if (tail == null && head.size() >= MAX_BYTES_IN_MEMORY) {
-            tail = EdgeSpool.openUnlinkedFile();
+            // On Linux, DELETE_ON_CLOSE removes the name at once.
+            tail = FileChannel.open(
+                    Files.createTempFile("stitchgraph-import", null),
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE);
         }
         (tail == null ? head : Channels.newOutputStream(tail)).write(bytes, offset, length);
     }

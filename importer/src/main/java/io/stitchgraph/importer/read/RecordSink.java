@@ -4,7 +4,6 @@ import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.core.key.KeyValidator;
-import io.stitchgraph.protocol.api.HistoryId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -19,11 +18,11 @@ public final class RecordSink {
     public interface EdgeConsumer {
         void acceptEdge(Edge edge) throws IOException;
 
-        /** Follows each row of a ban list, with the node's state after it. */
-        default void acceptBanState(String node, boolean banned) {}
+        /** Precedes each ban change, and each node without an edge. */
+        default void beginNodeRecord() throws IOException {}
 
-        /** Precedes the first edge of each export. */
-        default void beginExport(long fileId) {}
+        /** Precedes the first record of each export. */
+        default void beginExport() throws IOException {}
 
         /** Follows the last edge of each export. */
         default void endExport() {}
@@ -64,11 +63,9 @@ public final class RecordSink {
         this.maxBadRowCount = maxBadRowCount;
     }
 
-    /** Returns a sink for one source on another thread. It shares only the count of bad rows and the listener of exports. */
+    /** Returns a sink for one source on another thread. It shares only the count of bad rows. */
     public RecordSink createSibling(EdgeConsumer siblingConsumer) {
-        var sibling = new RecordSink(options, siblingConsumer, errorWriter, maxBadRowCount, badRowCount);
-        sibling.exports.setListener(exports.getListener());
-        return sibling;
+        return new RecordSink(options, siblingConsumer, errorWriter, maxBadRowCount, badRowCount);
     }
 
     /** Adds what a sibling has collected, as if its source followed those of this sink. */
@@ -103,50 +100,44 @@ public final class RecordSink {
                 && checkSpelling(lineNumber, source)
                 && checkSpelling(lineNumber, target)
                 && checkType(lineNumber, type)) {
-            exports.forwardEdge(new Edge(source, target, type), edgeConsumer);
+            edgeConsumer.acceptEdge(new Edge(source, target, type));
             edgeCount++;
         }
     }
 
     void acceptBanChange(long lineNumber, BanChange change) throws IOException {
+        edgeConsumer.beginNodeRecord();
         if (exports.isStoredKey(change.node()) || checkKey(lineNumber, "node", change.node())) {
             if (change.version() == 0) {
                 banOrder.addChange(change.node(), change.banned(), inputName, isInputPart);
             }
-            boolean isFromExport = exports.isInsideFile() && change.version() > 0;
-            bans.addChange(change, isFromExport);
-            if (!isFromExport) {
-                edgeConsumer.acceptBanState(
-                        change.node(), bans.getState(change.node()).banned());
-            }
-            exports.sampleNode(change.node());
+            bans.addChange(change, exports.isInsideFile() && change.version() > 0);
         }
     }
 
     /** Receives an export's node that has no edge and no ban. */
-    void acceptBareNode(long lineNumber, String node) throws InputException {
+    void acceptBareNode(long lineNumber, String node) throws IOException {
+        edgeConsumer.beginNodeRecord();
         if (exports.isStoredKey(node) || checkKey(lineNumber, "node", node)) {
             bareNodes.add(node);
-            exports.sampleNode(node);
         }
     }
 
-    /** Precedes the first record of an export, or with null its last line if it has no record. */
-    void beginExport(@Nullable String firstRecord) throws IOException {
-        edgeConsumer.beginExport(exports.beginFile(firstRecord));
+    /** Precedes the first line of an export. */
+    void beginExport() throws IOException {
+        exports.beginFile();
+        edgeConsumer.beginExport();
     }
 
-    void completeExport(long version, @Nullable ExportOrigin origin) throws IOException {
-        String historyText = origin == null ? null : origin.historyId();
-        bans.closeExport(new BanSet.Source(
-                version, historyText == null ? null : HistoryId.parseText(historyText), getBadRowCount() == 0));
-        exports.completeFile(version, origin, edgeConsumer);
+    void completeExport(long version, @Nullable ExportOrigin origin) {
+        bans.closeExport();
+        exports.completeFile(version, origin);
         edgeConsumer.endExport();
     }
 
     /** Ends an export that --allow-incomplete-export accepts. */
     void endIncompleteExport() throws InputException {
-        bans.closeExport(new BanSet.Source(exports.getOpenFileVersion(), null, false));
+        bans.closeExport();
         edgeConsumer.endExport();
         for (ExportSet.DeferredEdge deferred : exports.closeIncompleteFile()) {
             rejectRow(deferred.lineNumber(), "a key has a placeholder id, which only a complete export may hold");

@@ -96,6 +96,7 @@ public final class BulkImport {
                 throw new IOException("the input has " + formatCount(sink.getBadRowCount(), "bad row")
                         + ", which an explicit --max-bad-rows would skip");
             }
+            clusterWriter.getSession().admitExports(sink); // A pipe shows its exports only now.
             finishPart(sink, computeDigest(edgeDigest, sink), progressListener);
         } catch (IOException e) {
             throw cancelLoad(e);
@@ -153,7 +154,7 @@ public final class BulkImport {
         load.finishPartWithBans(sink.getEdgeCount(), digest, progressListener, () -> {
             try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
                 scheduleHeartbeats(timer, HEARTBEAT_PERIOD, load::sendHeartbeat);
-                clusterWriter.writeEarlyBans(sink);
+                clusterWriter.writeBans(sink);
             }
         });
     }
@@ -341,11 +342,8 @@ public final class BulkImport {
         }
 
         @Override
-        public void beginExport(long fileId) {
+        public void beginExport() {
             isInsideExport = true;
-            synchronized (clusterWriter) {
-                clusterWriter.beginExport(fileId);
-            }
         }
 
         @Override

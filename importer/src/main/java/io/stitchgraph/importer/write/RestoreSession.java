@@ -1,318 +1,206 @@
 package io.stitchgraph.importer.write;
 
-import io.stitchgraph.client.Component;
-import io.stitchgraph.client.Edge;
-import io.stitchgraph.client.ErrorCode;
+import static io.stitchgraph.platform.TerminalText.formatCount;
+
+import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.ExportFile;
-import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
-import io.stitchgraph.client.StitchgraphException;
-import io.stitchgraph.importer.read.ExportScan;
-import io.stitchgraph.importer.read.ExportSet;
 import io.stitchgraph.importer.read.ExportSummary;
 import io.stitchgraph.importer.read.InputFailure;
 import io.stitchgraph.importer.read.InputOptions;
-import io.stitchgraph.protocol.api.RestoreStep;
+import io.stitchgraph.importer.read.RecordSink;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The steps of a restore that one run of {@code import} sends. docs/backup.md has the rules. Thread-safe. */
-public final class RestoreSession implements ExportSet.Listener {
+/** Admits the exports of one run to the cluster, and sends the steps of their restore. docs/backup.md has the rules. */
+public final class RestoreSession {
     public static final long NO_RESTORE = 0;
 
-    /** A restore that a parallel run has just begun refuses reads until this run has finished. */
-    private static final Duration FIRST_READ_TIMEOUT = Duration.ofSeconds(2);
+    private static final int MAX_DESCRIBED_EXPORT_COUNT = 10;
+
+    /** What the user has allowed for a cluster with nodes. */
+    public enum Mode {
+        DEFAULT,
+        RESTORE,
+        MERGE
+    }
 
     private final StitchgraphClient client;
     private final InputOptions options;
-    private final boolean isMerge;
+    private final Mode mode;
     private final LongConsumer versionListener;
-    private final Set<ExportFile> announcedFiles = new HashSet<>();
-    private final Set<Long> announcedFileIds = new HashSet<>();
-    private @Nullable Set<Long> searchedFileIds;
-    private @Nullable RestoreStatus restore;
-    private boolean isTakingPart;
-    private long versionedRestoreId = NO_RESTORE;
+    private boolean isAdmitted;
+    private @Nullable String clusterId;
+    private long exportVersion;
+    private volatile @Nullable RestoreStatus restore;
 
-    /**
-     * @param isMerge true if only a cluster without nodes may begin a restore
-     * @param versionListener gets a version that contains the beginning of the restore
-     */
-    public RestoreSession(
-            StitchgraphClient client, InputOptions options, boolean isMerge, LongConsumer versionListener) {
+    /** @param versionListener gets a version that contains the beginning of the restore */
+    RestoreSession(StitchgraphClient client, InputOptions options, Mode mode, LongConsumer versionListener) {
         this.versionListener = versionListener;
         this.client = client;
         this.options = options;
-        this.isMerge = isMerge;
+        this.mode = mode;
     }
 
-    /** Precedes every write of the run. If it throws, a cluster without nodes refuses checks, and has stored nothing. */
-    public synchronized void announceScan(ExportScan scan) throws IOException {
-        String failure = scan.failure() != null ? scan.failure().getMessage() : findMismatch(scan.files());
-        if (failure != null) {
-            if (scan.hasCertainExport() && !options.allowsIncompleteExport) {
-                sendBeginFile(RestoreStep.OTHER_SHARDS_FILE_ID, null, false);
-            }
-            throw new IOException(failure + "; nothing was imported", scan.failure());
+    /** Throws if no cluster would take the exports of sink. */
+    public static void checkExports(RecordSink sink, InputOptions options, Mode mode) throws IOException {
+        List<ExportSummary> files = sink.getExports().getCompleteFiles();
+        if (!files.isEmpty() && sink.getBadRowCount() > 0 && !options.allowsIncompleteExport) {
+            throw new IOException("the input has an export and " + formatCount(sink.getBadRowCount(), "bad row")
+                    + ", which may be a ban; import an intact copy, or pass --allow-incomplete-export");
         }
-        if (!scan.hasIncompleteFile()) {
-            scan.files().forEach(this::beginFile);
+        if (mode == Mode.DEFAULT && isMixed(files)) {
+            throw new IOException("the files are from different clusters or versions: " + describeExports(files)
+                    + "; import the files of one export, or pass --restore or --merge to add all of them");
         }
     }
 
-    /** Precedes edges that are stored before their bans, so that no export older than those of scan ends the restore. */
-    public synchronized void announceVersion(ExportScan scan) {
-        if (restore != null && !scan.hasBadRow()) {
-            scan.files().stream().mapToLong(ExportSummary::getVersion).max().ifPresent(exportVersion -> {
-                // As in sendBeginFile, a history that has the version between two equal steps has one of them.
-                beginBans(exportVersion);
-                versionListener.accept(client.readVersion());
-                beginBans(exportVersion);
-            });
+    /** Returns false if the exports of sink may lack a record. */
+    public static boolean isExact(RecordSink sink) {
+        return sink.getBadRowCount() == 0 && !sink.getExports().hasIncompleteFile();
+    }
+
+    /**
+     * Precedes every visible write of the exports in sink, and begins or joins their restore. If it throws IOException, it
+     * has changed nothing. It may be called again when more of the input is known.
+     */
+    public void admitExports(RecordSink sink) throws IOException {
+        checkExports(sink, options, mode);
+        List<ExportSummary> files = sink.getExports().getAllFiles();
+        if (isAdmitted || files.isEmpty()) {
+            return;
         }
+        clusterId = streamClusterIds(files).findFirst().orElse(null);
+        exportVersion = sink.getExports().getCompleteFiles().stream()
+                .mapToLong(ExportSummary::getVersion)
+                .max()
+                .orElse(0);
+        RestoreStatus current;
+        boolean needsOption = true;
+        if (isExact(sink) || mode == Mode.RESTORE) {
+            current = beginRestore(mode == Mode.RESTORE);
+        } else {
+            // Such a run could never end a restore, so it begins none.
+            ClusterStatus status = readStatus();
+            current = status.findRestore().orElse(null);
+            needsOption = status.graph().nodeCount() > 0 && files.stream().anyMatch(ExportSummary::isCertainExport);
+        }
+        if (mode == Mode.DEFAULT && current == null && needsOption) {
+            throw new IOException(
+                    "the cluster has nodes, so an export needs an option: --merge adds it while checks go"
+                            + " on, and --restore refuses checks until it is whole; --dry-run with either lists the bans that differ");
+        }
+        if (mode == Mode.DEFAULT
+                && current != null
+                && clusterId != null
+                && current.clusterId() != null
+                && !clusterId.equals(current.clusterId())) {
+            throw new IOException("the files are from different clusters: the restore in progress is of cluster "
+                    + current.clusterId() + ", and this export of cluster " + InputFailure.sanitizeMessage(clusterId)
+                    + "; pass --restore or --merge to add it anyway");
+        }
+        restore = current;
+        isAdmitted = true;
     }
 
     /** Follows a loss of this run's writes, which may include the beginning of its restore. */
-    synchronized void repeatAnnouncements() {
-        if (getRestoreId() != NO_RESTORE) {
-            for (ExportFile file : announcedFiles) {
-                sendBeginFile(
-                        file.fileId(),
-                        file.origin() == null ? null : file.origin().clusterId(),
-                        true);
-            }
-        }
-    }
-
-    @Override
-    public synchronized boolean needsAnnouncement(long fileId) {
-        return !options.allowsIncompleteExport && !announcedFileIds.contains(fileId);
-    }
-
-    @Override
-    public synchronized void announceExport(ExportSummary export) {
-        if (!options.allowsIncompleteExport) {
-            beginFile(export);
-        }
-    }
-
-    @Override
-    public synchronized Set<Long> getSearchedFileIds() {
-        if (searchedFileIds == null) {
-            RestoreStatus known = findCurrentRestore();
-            searchedFileIds = known == null
-                    ? Set.of()
-                    : known.fileIds().stream()
-                            .filter(fileId -> !announcedFileIds.contains(fileId))
-                            .collect(Collectors.toUnmodifiableSet());
-        }
-        return searchedFileIds;
-    }
-
-    /** Follows a failure to read the input. An export that was too short for its announcement has stored nothing. */
-    public synchronized void announceFailure(ExportSet exports) {
-        if (exports.hasCertainExport() && announcedFiles.isEmpty() && !options.allowsIncompleteExport) {
-            sendBeginFile(RestoreStep.OTHER_SHARDS_FILE_ID, null, false);
+    void beginAgain() {
+        if (restore != null) {
+            restore = beginRestore(true);
         }
     }
 
     /** Returns the id of the restore that this run's exports are part of, or NO_RESTORE. */
-    public synchronized long getRestoreId() {
-        return isTakingPart && restore != null ? restore.id() : NO_RESTORE;
-    }
-
-    /** Returns false if the cluster has lost version, as in a restore of its disks. It also works during a restore. */
-    boolean hasVersion(long version) {
-        return findReadRefusal(version) == null;
-    }
-
-    /** Unlike {@link #hasVersion}, also returns true for a version that only the end of a restore has made unreadable. */
-    boolean hasWrites(long version) {
-        String refusal = findReadRefusal(version);
-        return refusal == null || refusal.contains("later versions have its writes");
-    }
-
-    private @Nullable String findReadRefusal(long version) {
-        try {
-            client.readComponents(List.of(), ReadMode.pinned(version));
-            return null;
-        } catch (StitchgraphException exception) {
-            if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
-                throw exception;
-            }
-            return String.valueOf(exception.getMessage());
-        }
-    }
-
-    /** Returns the restore in progress as the last step showed it, or else as a server's status does. */
-    synchronized @Nullable RestoreStatus findCurrentRestore() {
-        return isTakingPart ? restore : client.getStatus().findRestore().orElse(null);
-    }
-
-    /** Precedes the first ban state from the export at exportVersion, and returns the restore in progress. */
-    synchronized @Nullable RestoreStatus beginBans(long exportVersion) {
-        restore = client.beginRestoreBans(exportVersion).orElse(null);
-        return restore;
-    }
-
-    /** States that every record of exports is stored. It fails without effect if the cluster lacks requiredVersion. */
-    synchronized void finishFiles(ExportSet exports, long requiredVersion) {
-        RestoreStatus begun = Objects.requireNonNull(restore);
-        List<ExportSummary> summaries = exports.getCompleteFiles();
-        long version =
-                summaries.stream().mapToLong(ExportSummary::getVersion).max().orElseThrow();
-        List<ExportFile> files = new ArrayList<>(
-                summaries.stream().map(ExportSummary::createFile).toList());
-        Set<Long> otherFileIds = new HashSet<>(exports.getContainedFileIds());
-        if (begun.fileIds().contains(ExportSet.EMPTY_FILE_ID)) {
-            otherFileIds.add(ExportSet.EMPTY_FILE_ID);
-        }
-        List<ExportSummary> unnamedFiles = selectUnnamed(summaries);
-        // The other shards of a 0.3.0 export count as one more file.
-        if (unnamedFiles.stream().anyMatch(file -> options.completesRestore || file.isWhole())) {
-            otherFileIds.add(RestoreStep.OTHER_SHARDS_FILE_ID);
-        } else if (!unnamedFiles.isEmpty()) {
-            client.beginRestoreFile(RestoreStep.OTHER_SHARDS_FILE_ID);
-        }
-        otherFileIds.forEach(fileId -> files.add(new ExportFile(fileId, version, null)));
-        restore = client.withRequiredVersion(() -> requiredVersion)
-                .finishRestoreFiles(begun.id(), files)
-                .orElse(null);
-    }
-
-    /** Returns why files cannot be shown to be from one cluster, or null. Only a cluster id relates two versions. */
-    static @Nullable String findMismatch(List<ExportSummary> files) {
-        List<ExportSummary> unnamedFiles = selectUnnamed(files);
-        boolean isMismatch = countDistinct(files.stream().map(ExportSummary::findClusterId)) > 1
-                || (!unnamedFiles.isEmpty() && countDistinct(files.stream().map(ExportSummary::getVersion)) > 1)
-                || countDistinct(unnamedFiles.stream()
-                                .filter(ExportSummary::isWhole)
-                                .map(ExportSummary::getFileId))
-                        > 1;
-        return isMismatch
-                ? describeMismatch(files.stream()
-                        .map(file -> "version " + file.getVersion() + " of "
-                                + (file.findClusterId() == null ? "release 0.3.0" : "cluster " + file.findClusterId()))
-                        .distinct()
-                        .limit(10)
-                        .collect(Collectors.joining(", ")))
-                : null;
-    }
-
-    public static String describeMismatch(String detail) {
-        return "the files are from different clusters or versions: " + InputFailure.sanitizeMessage(detail);
-    }
-
-    private void beginFile(ExportSummary export) {
-        if (!announcedFiles.add(export.createFile())) {
-            return;
-        }
-        String clusterId = export.findClusterId();
-        // The edges of a file that was announced before its last line are stored, so the restore must learn their
-        // cluster.
-        if (announcedFileIds.add(export.getFileId()) && clusterId != null) {
-            requireCluster(findCurrentRestore(), clusterId);
-        }
-        sendBeginFile(export.getFileId(), isMerge ? null : clusterId, false);
-        if (restore != null && isMerge) {
-            sendBeginFile(export.getFileId(), clusterId, false);
-        } else if (restore == null && !isMerge && !isInHistory(export)) {
-            sendBeginFile(export.getFileId(), clusterId, true);
-        }
-        if (clusterId != null) {
-            requireCluster(restore, clusterId);
-        }
-    }
-
-    /** A version contains the beginning of a restore if the steps before and after its read return that restore. */
-    private void sendBeginFile(long fileId, @Nullable String clusterId, boolean isForeign) {
-        restore = client.beginRestoreFile(fileId, clusterId, isForeign).orElse(null);
-        isTakingPart = true;
-        if (restore != null && restore.id() != versionedRestoreId) {
-            long restoreId = restore.id();
-            versionListener.accept(client.readVersion());
-            versionedRestoreId = restoreId;
-            sendBeginFile(fileId, clusterId, isForeign);
-        }
+    public long getRestoreId() {
+        RestoreStatus joined = restore;
+        return joined == null ? NO_RESTORE : joined.id();
     }
 
     /**
-     * Returns whether this cluster has taken the writes that export begins with. Its own id does not show that, since a
-     * deployment can be started again on empty disks, and it may have lost some of them in a recovery. Nor does a
-     * later version, since a recovery skips the versions that it has lost.
+     * States that every record of sink is stored, and returns the restore that is then in progress. It fails without effect
+     * if the cluster lacks requiredVersion.
      */
-    private boolean isInHistory(ExportSummary export) {
-        long storedCount;
-        try {
-            storedCount = countStored(client.withTimeout(FIRST_READ_TIMEOUT), export.getSample());
-        } catch (StitchgraphException _) {
-            sendBeginFile(export.getFileId(), export.findClusterId(), false);
-            if (restore != null) {
-                return false;
-            }
-            storedCount = countStored(client, export.getSample());
+    @Nullable
+    RestoreStatus finishFiles(RecordSink sink, long requiredVersion) {
+        // A file of release 0.3.0 does not name its shard, so it counts only as a whole export.
+        List<ExportFile> files = sink.getExports().getCompleteFiles().stream()
+                .filter(file -> file.findClusterId() != null || file.isWhole() || options.completesRestore)
+                .map(ExportSummary::createFile)
+                .distinct()
+                .toList();
+        if (restore == null || files.isEmpty() || !isExact(sink)) {
+            return readStatus().findRestore().orElse(null);
         }
-        return export.getVersion() <= client.readVersion()
-                && (storedCount == export.getSample().size() || (storedCount > 0 && export.findClusterId() != null))
-                && hasVersion(export.getVersion());
+        return client.withRequiredVersion(() -> requiredVersion)
+                .finishRestoreFiles(getRestoreId(), files)
+                .orElse(null);
     }
 
-    /** Returns how many of edges have connected ends. */
-    private static long countStored(StitchgraphClient reader, List<Edge> edges) {
-        List<Component> nodes;
-        try {
-            nodes = reader.readComponents(
-                            edges.stream()
-                                    .flatMap(edge -> Stream.of(edge.source(), edge.target()))
-                                    .toList(),
-                            ReadMode.FRESH)
-                    .components();
-        } catch (StitchgraphException exception) {
-            if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
-                throw exception;
-            }
-            // A read of a placeholder is refused unless that node is stored.
-            return edges.size() == 1
-                    ? 0
-                    : edges.stream()
-                            .mapToLong(edge -> countStored(reader, List.of(edge)))
-                            .sum();
+    private @Nullable RestoreStatus beginRestore(boolean isForced) {
+        long basedOnVersion;
+        RestoreStatus current;
+        do { // A forced step fails only if a restore has ended since basedOnVersion.
+            basedOnVersion = client.readVersion();
+            current = client.beginRestore(basedOnVersion, clusterId, exportVersion, isForced)
+                    .orElse(null);
+        } while (current == null && isForced);
+        // A version contains the beginning of a restore if the steps before and after its read return that restore.
+        for (long versionedId = NO_RESTORE; current != null && current.id() != versionedId; ) {
+            versionedId = current.id();
+            versionListener.accept(client.readVersion());
+            current = client.beginRestore(basedOnVersion, clusterId, exportVersion, isForced)
+                    .orElse(null);
         }
-        return IntStream.range(0, edges.size())
-                .filter(index -> nodes.get(2 * index).exists()
-                        && Objects.equals(
-                                nodes.get(2 * index).componentId(),
-                                nodes.get(2 * index + 1).componentId()))
-                .count();
+        return current;
     }
 
-    private static void requireCluster(@Nullable RestoreStatus status, String clusterId) {
-        for (String otherId : status == null ? List.<String>of() : status.clusterIds()) {
-            if (!otherId.equals(clusterId)) {
-                throw new IllegalArgumentException(
-                        describeMismatch("the restore in progress has files of cluster " + otherId
-                                + ", and this one is from cluster " + clusterId
-                                + "; if the earlier files were wrong, restore into a new cluster"));
-            }
-        }
+    /** The fresh read brings the server's copy of the restore up to date. */
+    private ClusterStatus readStatus() {
+        client.readVersion();
+        return client.getStatus();
     }
 
-    private static List<ExportSummary> selectUnnamed(List<ExportSummary> files) {
-        return files.stream().filter(file -> file.findClusterId() == null).toList();
+    /** Several versions of one cluster belong together only around a whole export, as salvages do around a backup. */
+    private static boolean isMixed(List<ExportSummary> files) {
+        boolean hasSeveralVersions =
+                files.stream().map(ExportSummary::getVersion).distinct().count() > 1;
+        return streamClusterIds(files).count() > 1
+                || (hasSeveralVersions
+                        && (files.stream().anyMatch(file -> file.findClusterId() == null) || !hasWholeExport(files)));
     }
 
-    private static long countDistinct(Stream<?> values) {
-        return values.filter(Objects::nonNull).distinct().count();
+    private static boolean hasWholeExport(List<ExportSummary> files) {
+        Map<Long, Long> shardCountsByVersion = files.stream()
+                .map(ExportSummary::createFile)
+                .distinct()
+                .collect(Collectors.groupingBy(ExportFile::version, Collectors.counting()));
+        return files.stream()
+                .anyMatch(file -> file.isWhole()
+                        || shardCountsByVersion.getOrDefault(file.getVersion(), 0L)
+                                >= Objects.requireNonNull(file.createFile().origin())
+                                        .shardCount());
+    }
+
+    private static Stream<String> streamClusterIds(List<ExportSummary> files) {
+        return files.stream()
+                .map(ExportSummary::findClusterId)
+                .filter(Objects::nonNull)
+                .distinct();
+    }
+
+    private static String describeExports(List<ExportSummary> files) {
+        return InputFailure.sanitizeMessage(files.stream()
+                .map(file -> "version " + file.getVersion() + " of "
+                        + (file.findClusterId() == null ? "release 0.3.0" : "cluster " + file.findClusterId()))
+                .distinct()
+                .limit(MAX_DESCRIBED_EXPORT_COUNT)
+                .collect(Collectors.joining(", ")));
     }
 }

@@ -47,13 +47,8 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
     }
 
     @Override
-    public void acceptBanState(String node, boolean banned) {
-        writer.acceptBanState(node, banned);
-    }
-
-    @Override
-    public void beginExport(long fileId) {
-        writer.beginExport(fileId);
+    public void beginExport() {
+        writer.beginExport();
     }
 
     @Override

@@ -84,9 +84,8 @@ class ExportInputTest extends InputTestBase {
         }
     }
 
-    /** A bulk load writes these bans before its edges. */
     @Test
-    void countsBanThatNewerExportKeepsAgainstOtherBranch() throws IOException {
+    void keepsTheBanOfEveryExport() throws IOException {
         RecordSink sink = parseText("""
                 {"node":"a:1","banned":true,"version":1}
                 {"node":"a:1","banned":false,"version":2}

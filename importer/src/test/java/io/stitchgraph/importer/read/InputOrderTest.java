@@ -176,7 +176,7 @@ class InputOrderTest extends InputTestBase {
                 if (version == 5) {
                     bans.addChange(new BanChange("a:1", false, 5), true);
                 }
-                bans.closeExport(new BanSet.Source(version, null, true));
+                bans.closeExport();
             }
 
             assertThat(bans.getBannedNodes()).containsExactly("a:1");

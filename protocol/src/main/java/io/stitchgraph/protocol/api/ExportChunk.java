@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * A bounded, possibly empty part of an export.
  *
  * @param next null in the last chunk
- * @param historyId present in the section BARE_NODES, with which an export of the graph ends
  */
 public record ExportChunk(
         long version,
@@ -19,18 +18,7 @@ public record ExportChunk(
         List<BanChange> banChanges,
         List<Node> nodes,
         List<BareNode> bareNodes,
-        @Nullable Position next,
-        @Nullable HistoryId historyId) {
-    public ExportChunk(
-            long version,
-            List<VersionedEdge> edges,
-            List<BanChange> banChanges,
-            List<Node> nodes,
-            List<BareNode> bareNodes,
-            @Nullable Position next) {
-        this(version, edges, banChanges, nodes, bareNodes, next, null);
-    }
-
+        @Nullable Position next) {
     /** Returns the highest version of an item, or 0. */
     public long findMaxVersion() {
         return Stream.of(

@@ -57,8 +57,8 @@ public interface GraphService {
     /** Commits step. The result is the restore that is then in progress. */
     void changeRestore(RestoreStep step, long timeoutMillis, Callback<Optional<RestoreStatus>> callback);
 
-    /** Returns whether each of at most 1,000 keys is banned. It answers during a restore, and shows no component. */
-    void readRestoreBans(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<List<Boolean>> callback);
+    /** Returns the fresh ban states of 1 to 1,000 keys. It answers during a restore, and shows no component. */
+    void readRestoreBans(List<byte[]> keys, long timeoutMillis, Callback<BanStates> callback);
 
     /** Makes this server's empty replicas found their groups, unless they know of an election. The result is their count. */
     void bootstrapServer(Callback<Integer> callback);

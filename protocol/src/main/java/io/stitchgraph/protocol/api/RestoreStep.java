@@ -5,24 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that changes the restore of exports into this cluster. Repeating one changes nothing. */
 public sealed interface RestoreStep {
-    /** Stands for the other shards' files, if exports of release 0.3.0 do not show that they have every shard. */
-    long OTHER_SHARDS_FILE_ID = (1L << 53) - 1;
-
     /**
-     * Precedes the first edge of an export. It begins a restore if the cluster has no node, or if the export is foreign and
-     * no restore has ended in this cluster.
+     * Precedes the first write of an export. It joins the restore in progress, or begins one if the cluster has no node.
      *
-     * @param clusterId empty if it is unknown; the id of another cluster makes the export foreign
-     * @param isForeign true if the loader has found that the export is not from this cluster's history
+     * @param basedOnVersion a version that the loader has read. The step begins no restore if one has ended since, so a
+     *     late copy of it cannot close the cluster again.
+     * @param clusterId the export's cluster, or empty if it is unknown
+     * @param exportVersion the cluster's versions continue above it
+     * @param isForced true if it also begins a restore in a cluster with nodes
      */
-    record BeginFile(long fileId, String clusterId, boolean isForeign) implements RestoreStep {
-        public BeginFile(long fileId) {
-            this(fileId, "", false);
-        }
-    }
-
-    /** Precedes the first ban state from an export, so that no older export ends the restore. It begins no restore. */
-    record BeginBans(long exportVersion) implements RestoreStep {}
+    record Begin(long basedOnVersion, String clusterId, long exportVersion, boolean isForced) implements RestoreStep {}
 
     /** States that every record of files is stored. It has no effect unless the restore restoreId is in progress. */
     record FinishFiles(long restoreId, List<LoadedFile> files) implements RestoreStep {}
@@ -33,14 +25,9 @@ public sealed interface RestoreStep {
     /**
      * What an export's last line says.
      *
-     * @param clusterId empty for an export of release 0.3.0, whose shardCount is taken as 1, and for a file that the
-     *     export at version contains
+     * @param clusterId empty for a whole export of release 0.3.0, whose shardCount is taken as 1
      * @param shardId null if the export has all shards
      */
     record LoadedFile(
-            long fileId,
-            String clusterId,
-            long version,
-            @Nullable Integer shardId,
-            int shardCount) {}
+            String clusterId, long version, @Nullable Integer shardId, int shardCount) {}
 }

@@ -7,6 +7,7 @@ import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.BanStates;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
@@ -38,6 +39,7 @@ import io.stitchgraph.protocol.gateway.lookup.HeavyCache;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
 import io.stitchgraph.protocol.gateway.lookup.RecentChanges;
+import io.stitchgraph.protocol.gateway.read.BanStateRead;
 import io.stitchgraph.protocol.gateway.read.ComponentReads;
 import io.stitchgraph.protocol.gateway.read.NodeReader;
 import io.stitchgraph.protocol.gateway.read.PointRead;
@@ -318,10 +320,9 @@ public final class Gateway implements GraphService {
     }
 
     @Override
-    public void readRestoreBans(
-            List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<List<Boolean>> callback) {
+    public void readRestoreBans(List<byte[]> keys, long timeoutMillis, Callback<BanStates> callback) {
         scans.startRequest(
-                ComponentReads.createBanRead(services, keys, mode, callback),
+                BanStateRead.createRequest(services, keys, callback),
                 MIN_LISTING_COST,
                 MAX_LISTING_COST,
                 timeoutMillis);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** What a gateway asks of a group, inside a {@link CallRequest}. */
 public sealed interface GroupRequest extends Message
         permits GroupRequest.Lookup,
+                GroupRequest.FindBanDecisions,
                 GroupRequest.Append,
                 GroupRequest.Scan,
                 GroupRequest.ChangePlacement,
@@ -40,6 +41,18 @@ public sealed interface GroupRequest extends Message
         @Override
         public void encode(ByteWriter writer) {
             items.encode(writer.writeBoolean(isSummary).writeBoolean(isLatest).writeVarint(minVersion));
+        }
+    }
+
+    /** The response has, for each key, the versions of its last ban and its last unban request, or 0, as of at least version. */
+    record FindBanDecisions(long version, List<byte[]> keys) implements GroupRequest {
+        static FindBanDecisions decode(ByteReader reader) {
+            return new FindBanDecisions(reader.readVarint(), reader.readList(ByteReader::readBytes));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(version).writeList(keys, (key, out) -> out.writeBytes(key));
         }
     }
 

@@ -79,6 +79,7 @@ public final class MessageCodec {
             new Type<>(55, BanGroupRequest.class, BanGroupRequest::decode),
             new Type<>(58, RootCommand.SetRestore.class, RootCommand.SetRestore::decode),
             new Type<>(59, GroupRequest.ChangeRestore.class, GroupRequest.ChangeRestore::decode),
+            new Type<>(140, GroupRequest.FindBanDecisions.class, GroupRequest.FindBanDecisions::decode),
             new Type<>(80, RootCommand.ChangeOperation.class, RootCommand.ChangeOperation::decode),
             new Type<>(81, GroupRequest.ManageOperations.class, GroupRequest.ManageOperations::decode),
             new Type<>(110, JobMessage.class, JobMessage::decode),

@@ -307,6 +307,7 @@ public final class ShardReplica implements StateMachine {
     public void handleCall(Caller caller, GroupRequest groupRequest) {
         switch (groupRequest) {
             case GroupRequest.Lookup lookup -> reader.handleLookup(caller, lookup);
+            case GroupRequest.FindBanDecisions search -> reader.handleBanSearch(caller, search);
             case GroupRequest.Scan scan when scan.isSalvage() -> handleSalvageScan(caller, scan);
             case GroupRequest.Scan scan -> scanner.handleScan(caller, scan);
             case GroupRequest.Append append -> runAsLeader(caller, leader -> leader.handleAppend(caller, append));

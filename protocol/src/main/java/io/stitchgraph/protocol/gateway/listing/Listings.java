@@ -164,8 +164,7 @@ public final class Listings {
                         List.of(),
                         List.of(),
                         nodes.items(),
-                        advance(position, nodes.nextPosition()),
-                        services.context().view().getMetadata().content().findHistoryId(version));
+                        advance(position, nodes.nextPosition()));
             }
             case SALVAGE -> {
                 Slice<SalvagedWrites> slice = GroupRequest.Scan.decodeSlice(payload, SalvagedWrites::decode);

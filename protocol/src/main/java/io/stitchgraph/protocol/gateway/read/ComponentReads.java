@@ -20,18 +20,6 @@ public final class ComponentReads {
         return keys.isEmpty() ? read.allowDuringRestore() : read;
     }
 
-    public static Request<List<Boolean>> createBanRead(
-            Services services, List<byte[]> keys, ReadMode mode, Callback<List<Boolean>> callback) {
-        var body = new PointRead<>(
-                services,
-                keys,
-                NodeReader.Purpose.COUNTS,
-                (nodes, _) -> nodes.listStates().stream()
-                        .map(Components.NodeState::banned)
-                        .toList());
-        return new Read<>(services, mode, body, callback).allowDuringRestore();
-    }
-
     /**
      * The first slice selects the version, and the others are pinned to it. A stale read of several slices is served as
      * a fresh one, because its lag would grow while they wait.

@@ -38,7 +38,8 @@ final class RestoreCoordinator {
     // The restore and the count of steps as they will be once every queued command has been applied.
     private @Nullable RestoreState queuedRestore;
     private long queuedStepCount;
-    private boolean hasEndedRestore;
+    /** The first version after the last restore, or 0. */
+    private long lastEndVersion;
 
     RestoreCoordinator(ServerContext context, RootState state, Consumer<RootCommand> commandQueue) {
         this.context = context;
@@ -46,7 +47,7 @@ final class RestoreCoordinator {
         this.commandQueue = commandQueue;
         queuedRestore = state.getMetadata().restore();
         queuedStepCount = state.getRestoreStepCount();
-        hasEndedRestore = hasNestedGap(state.getMetadata().gaps());
+        lastEndVersion = findLastEndVersion(state.getMetadata().gaps());
     }
 
     /** Even a step without effect is answered only after a commit, which shows that this leader is current. */
@@ -78,7 +79,7 @@ final class RestoreCoordinator {
         RestoreState restore = applyStep(step, isGraphEmpty);
         if (restore != null && restore.exceedsLimits()) {
             waiters.remove(caller);
-            caller.sendInvalid("the restore has too many files, or files of too many versions");
+            caller.sendInvalid("the restore has files of too many versions");
             return;
         }
         VersionGap gap = null;
@@ -86,10 +87,10 @@ final class RestoreCoordinator {
             LOGGER.info("restore {} ends {}", restore.id(), restore.isComplete() ? "with all files" : "by request");
             gap = VersionGap.createAfter(
                     findLastReadableVersion(restore),
-                    Math.max(state.getVersion(), restore.getNewestVersion()),
+                    Math.max(state.getVersion(), restore.newestVersion()),
                     context.platform());
             restore = null;
-            hasEndedRestore = true;
+            lastEndVersion = gap.nextVersion();
         } else if (restore != null && previous == null) {
             LOGGER.info("restore {} begins; checks and reads are refused until it ends", restore.id());
             gap = VersionGap.createAfter(VersionGap.NOTHING_LOST, state.getVersion(), context.platform());
@@ -105,8 +106,9 @@ final class RestoreCoordinator {
     private @Nullable RestoreState applyStep(RestoreStep step, boolean isGraphEmpty) {
         RestoreState restore = queuedRestore;
         if (restore == null
-                && step instanceof RestoreStep.BeginFile begin
-                && (isGraphEmpty || (isForeign(begin) && !hasEndedRestore))) {
+                && step instanceof RestoreStep.Begin begin
+                && (isGraphEmpty || begin.isForced())
+                && begin.basedOnVersion() >= lastEndVersion) {
             restore = RestoreState.createEmpty(
                     context.platform().random().nextLong(1, MAX_ID), isGraphEmpty ? 0 : state.getVersion());
         }
@@ -125,16 +127,13 @@ final class RestoreCoordinator {
                         .orElse(queuedVersion);
     }
 
-    private boolean isForeign(RestoreStep.BeginFile begin) {
-        return begin.isForeign()
-                || (!begin.clusterId().isEmpty()
-                        && !begin.clusterId().equals(context.platform().clusterId()));
-    }
-
-    /** Only the gap at the end of a restore contains an earlier gap, which is the one at its beginning. */
-    private static boolean hasNestedGap(List<VersionGap> gaps) {
+    /** The gap at the end of a restore contains an earlier gap, which is the one at its beginning. */
+    private static long findLastEndVersion(List<VersionGap> gaps) {
         return IntStream.range(1, gaps.size())
-                .anyMatch(index -> gaps.get(index).lastReadableVersion()
-                        <= gaps.get(index - 1).lastReadableVersion());
+                .filter(index -> gaps.get(index).lastReadableVersion()
+                        <= gaps.get(index - 1).lastReadableVersion())
+                .mapToLong(index -> gaps.get(index).nextVersion())
+                .max()
+                .orElse(0);
     }
 }

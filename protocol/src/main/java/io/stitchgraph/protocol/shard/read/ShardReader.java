@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.shard.read;
 
+import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.NodeBatch;
 import io.stitchgraph.core.StoredSummary;
@@ -18,6 +19,9 @@ import io.stitchgraph.protocol.shard.log.ShardLog;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.storage.edge.EdgeStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +76,37 @@ public final class ShardReader {
                     lookup.isSummary()
                             ? findSummaries(lookup, index, latestVersion)
                             : findNodes(lookup, index, latestVersion));
+        }
+    }
+
+    public void handleBanSearch(Caller caller, GroupRequest.FindBanDecisions search) {
+        long version = search.version();
+        boolean hasVersion = follower.hasApplied(version, false);
+        if (!isServing() || (follower.isBehind() && !hasVersion)) {
+            refuse(caller);
+        } else if (!hasVersion) {
+            follower.waitForVersion(version, () -> handleBanSearch(caller, search));
+        } else {
+            // The labels have every change up to version. Only the store has the requests that changed nothing.
+            LabelIndex labels = follower.getLabels().getIndex(version);
+            Map<ByteBuffer, BanDecision> changes = new HashMap<>();
+            search.keys().forEach(key -> changes.put(ByteBuffer.wrap(key), labels.findLastBanChanges(key, version)));
+            log.getBanDecisions()
+                    .readDecisions(
+                            changes.keySet().stream().map(ByteBuffer::array).toList(), stored -> {
+                                if (stored == null) {
+                                    refuse(caller);
+                                    return;
+                                }
+                                stored.forEach((key, record) ->
+                                        changes.merge(key, record.mergeRequests(), BanDecision::mergeWith));
+                                var writer = new ByteWriter();
+                                for (byte[] key : search.keys()) {
+                                    BanDecision decision = changes.getOrDefault(ByteBuffer.wrap(key), BanDecision.NONE);
+                                    writer.writeVarint(decision.banVersion()).writeVarint(decision.unbanVersion());
+                                }
+                                caller.sendResult(version, Bytes.wrap(writer));
+                            });
         }
     }
 

@@ -1,0 +1,106 @@
+package io.stitchgraph.cli.importer;
+
+import static io.stitchgraph.platform.TerminalText.escapeText;
+import static io.stitchgraph.platform.TerminalText.formatCount;
+
+import io.stitchgraph.client.RestoreStatus;
+import io.stitchgraph.importer.read.BanSet;
+import io.stitchgraph.importer.read.ExportSummary;
+import io.stitchgraph.importer.read.RecordSink;
+import io.stitchgraph.importer.write.ClusterWriter;
+import io.stitchgraph.importer.write.RestoreSession;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.util.List;
+import java.util.Locale;
+
+/** Prints what an import of sink has done, and what it has left undone. */
+record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter outputWriter, PrintWriter errorWriter) {
+    void printSummary(String verb, boolean isJson) {
+        BanSet bans = sink.getBans();
+        long skippedBanCount = result.skippedNodes().stream()
+                .filter(node -> bans.getState(node).banned())
+                .count();
+        long banCount = bans.getBannedNodes().size() - skippedBanCount;
+        long unbanCount = bans.getUnbannedNodes().size() - result.skippedNodes().size() + skippedBanCount;
+        int skippedCount =
+                result.skippedNodes().size() + result.conflicts().keptBans().size();
+        int overriddenCount = result.conflicts().overriddenUnbans().size();
+        long version = result.version();
+        boolean hasVersion = version > 0;
+        if (isJson) {
+            outputWriter.printf(
+                    Locale.ROOT,
+                    "{\"edgeCount\":%d,\"banCount\":%d,\"badRowCount\":%d,\"version\":%d,\"skippedNodeCount\":%d,"
+                            + "\"restoreIncomplete\":%b,\"missingCellCount\":%d,\"unbanCount\":%d,\"overriddenUnbanCount\":%d}%n",
+                    sink.getEdgeCount(),
+                    banCount,
+                    sink.getBadRowCount(),
+                    hasVersion ? version : null,
+                    skippedCount,
+                    result.incompleteRestore() != null,
+                    sink.getMissingCellCount(),
+                    unbanCount,
+                    overriddenCount);
+        } else {
+            outputWriter.println(verb + " " + formatCount(sink.getEdgeCount(), "edge")
+                    + (banCount == 0 ? "" : " and " + formatCount(banCount, "ban"))
+                    + (unbanCount == 0 ? "" : " and " + formatCount(unbanCount, "unban"))
+                    + (overriddenCount == 0 ? "" : ", overriding " + formatCount(overriddenCount, "unban"))
+                    + (skippedCount == 0 ? "" : ", skipped the ban state of " + formatCount(skippedCount, "node"))
+                    + (hasVersion ? " (version " + version + ")" : "")
+                    + (sink.getMissingCellCount() == 0
+                            ? ""
+                            : "; skipped " + formatCount(sink.getMissingCellCount(), "missing value")));
+        }
+        outputWriter.flush();
+    }
+
+    void printSkippedNodes() {
+        for (String node : result.skippedNodes()) {
+            errorWriter.println("skipped " + escapeText(node)
+                    + ": this cluster has the opposite ban decision; in the input it is "
+                    + (sink.getBans().getState(node).banned() ? "banned" : "not banned"));
+        }
+    }
+
+    /**
+     * Explains a restore that is still in progress. Throws unless the user has expected that.
+     *
+     * @param isRestore true with --restore
+     * @param hasDirectory true if an argument is a directory, which stands for a whole backup
+     */
+    void checkRestore(boolean isRestore, boolean hasDirectory, URI url) {
+        RestoreStatus restore = result.incompleteRestore();
+        if (restore == null) {
+            return;
+        }
+        errorWriter.println(restore.description());
+        errorWriter.println(
+                "to end it as it is, run with the admin token: stitchgraph cluster end-restore --url " + url);
+        List<ExportSummary> files = sink.getExports().getCompleteFiles();
+        boolean isRelease030 = files.stream().anyMatch(file -> file.findClusterId() == null);
+        if (isRelease030) {
+            errorWriter.println("a file of release 0.3.0 does not say whether it has every shard; if none is missing,"
+                    + " import the last one again with --completes-restore");
+        }
+        String failure = null;
+        if (sink.getExports().getAllFiles().isEmpty()) {
+            return;
+        }
+        if (!RestoreSession.isExact(sink)) {
+            failure = "an incomplete export cannot end the restore";
+        } else if (isRestore) {
+            return;
+        } else if (restore.exportVersions().size() > 1) {
+            failure = "the restore has files of different clusters or versions, and all shards of none";
+        } else if (hasDirectory
+                || files.stream().anyMatch(ExportSummary::isWhole)
+                || (isRelease030 && files.size() == 1)) {
+            failure = "the input has not ended the restore; pass --restore if more files follow";
+        }
+        if (failure != null) {
+            throw new IllegalArgumentException("the cluster still refuses checks: " + failure);
+        }
+    }
+}
