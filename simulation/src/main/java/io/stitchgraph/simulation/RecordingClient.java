@@ -109,9 +109,7 @@ final class RecordingClient {
             long timeoutMillis) {
         String name = banned ? "ban" : "unban";
         BiConsumer<GraphService, Callback<BanResult>> request = (service, callback) -> service.writeBans(
-                new BanRequest(encodeKeys(keys), banned, basedOnVersion, idempotencyKey, null),
-                timeoutMillis,
-                callback);
+                new BanRequest(encodeKeys(keys), banned, basedOnVersion, idempotencyKey), timeoutMillis, callback);
         Call<BanResult> call = basedOnVersion.isPresent()
                 ? sendRead(name, serverId, new ReadMode.Pinned(basedOnVersion.getAsLong()), timeoutMillis, request)
                 : sendCall(name, serverId, timeoutMillis, request);

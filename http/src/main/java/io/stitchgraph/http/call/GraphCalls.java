@@ -65,8 +65,7 @@ public final class GraphCalls {
     }
 
     private void submitBans(ApiCall call, GraphRequests.BanWrite write, Consumer<BanResult> handler) {
-        var request = new BanRequest(
-                write.keys(), write.banned(), write.basedOnVersion(), write.idempotencyKey(), write.export());
+        var request = new BanRequest(write.keys(), write.banned(), write.basedOnVersion(), write.idempotencyKey());
         call.callService(callback -> service.writeBans(request, call.getRemainingMillis(), callback), handler);
     }
 

@@ -195,7 +195,7 @@ final class ProtobufRequest {
             if (banned == null) {
                 throw ApiException.createInvalidArgument("banned is required");
             }
-            return new GraphRequests.BanWrite(keys, banned, basedOnVersion, idempotencyKey, null)
+            return new GraphRequests.BanWrite(keys, banned, basedOnVersion, idempotencyKey)
                     .requireVersionOfUnban("based_on_version");
         });
     }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.key.KeyValidator;
-import io.stitchgraph.protocol.api.SourceExport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,13 +29,8 @@ public final class GraphRequests {
             @Nullable List<byte[]> checkKeys,
             @Nullable List<Integer> skippedIndexes) {}
 
-    /** A ban or unban. idempotencyKey is empty if there is none, and export is null for a user's decision. */
-    public record BanWrite(
-            List<byte[]> keys,
-            boolean banned,
-            OptionalLong basedOnVersion,
-            String idempotencyKey,
-            @Nullable SourceExport export) {
+    /** A ban or unban. idempotencyKey is empty if there is none. */
+    public record BanWrite(List<byte[]> keys, boolean banned, OptionalLong basedOnVersion, String idempotencyKey) {
         /** Returns this, or throws the refusal of an unban without a version. fieldName is the protocol's name for it. */
         public BanWrite requireVersionOfUnban(String fieldName) {
             if (!banned && basedOnVersion.isEmpty()) {
@@ -133,8 +127,7 @@ public final class GraphRequests {
                         reader.requireField("nodes", keys),
                         reader.requireField("banned", banned),
                         basedOnVersion == null ? OptionalLong.empty() : OptionalLong.of(basedOnVersion),
-                        idempotencyKey,
-                        null)
+                        idempotencyKey)
                 .requireVersionOfUnban("basedOnVersion");
     }
 

@@ -2,7 +2,6 @@ package io.stitchgraph.protocol.api;
 
 import java.util.List;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A request to ban or unban keys.
@@ -11,15 +10,8 @@ import org.jspecify.annotations.Nullable;
  *     needs it, so that no delay lets it lift a newer ban. A ban without it always applies.
  * @param idempotencyKey empty for none. Requests with the same one, state and basedOnVersion are copies of one request,
  *     which takes effect once for each key.
- * @param export null for a user's decision. An export's state has basedOnVersion 0, and replaces only the states of
- *     exports that it supersedes.
  */
-public record BanRequest(
-        List<byte[]> keys,
-        boolean banned,
-        OptionalLong basedOnVersion,
-        String idempotencyKey,
-        @Nullable SourceExport export) {
+public record BanRequest(List<byte[]> keys, boolean banned, OptionalLong basedOnVersion, String idempotencyKey) {
     public BanRequest {
         if (!banned && basedOnVersion.isEmpty()) {
             throw new IllegalArgumentException("basedOnVersion is required if banned=false");

@@ -2,10 +2,8 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a ban request on one shard, for the shard's leader. The response is OK with the version, or
@@ -16,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param firstResolvedVersion a version older than any at which an attempt can have taken effect
  * @param resolvedVersion the oldest version at which a fact in targets was read
  * @param ticket that of the last refusal, or {@link #NO_TICKET}
- * @param export null for a user's decision
  */
 public record BanGroupRequest(
         long writeId,
@@ -26,8 +23,7 @@ public record BanGroupRequest(
         boolean banned,
         OptionalLong basedOnVersion,
         long ticket,
-        List<Target> targets,
-        @Nullable SourceExport export)
+        List<Target> targets)
         implements GroupRequest {
     public static final long NO_TICKET = 0;
     public static final long NO_REQUEST_HASH = 0;
@@ -67,8 +63,7 @@ public record BanGroupRequest(
                 reader.readBoolean(),
                 reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty(),
                 reader.readLong(),
-                reader.readList(in -> new Target(in.readBytes(), in.readBytes())),
-                reader.readBoolean() ? SourceExport.decode(reader) : null);
+                reader.readList(in -> new Target(in.readBytes(), in.readBytes())));
     }
 
     @Override
@@ -81,10 +76,6 @@ public record BanGroupRequest(
         basedOnVersion.ifPresent(writer::writeVarint);
         writer.writeLong(ticket)
                 .writeList(
-                        targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()))
-                .writeBoolean(export != null);
-        if (export != null) {
-            export.encode(writer);
-        }
+                        targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()));
     }
 }

@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.metadata;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.HistoryId;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -119,18 +118,6 @@ public record ClusterMetadata(
             }
         }
         return null;
-    }
-
-    /** Returns the id of this history up to version, or null before the first epoch. */
-    public @Nullable HistoryId findHistoryId(long version) {
-        return idEpochs.isEmpty()
-                ? null
-                : new HistoryId(
-                        idEpochs.getFirst().tag(),
-                        gaps.stream()
-                                .filter(gap -> gap.nextVersion() <= version)
-                                .map(gap -> new HistoryId.Gap(gap.lastReadableVersion(), gap.nextVersion()))
-                                .toList());
     }
 
     /** Returns the opaque id that clients see. A label from before the first epoch keeps the id of release 0.3.0. */

@@ -11,10 +11,8 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.api.ClusterSettings;
-import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
-import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.RecoveryEpochs;
 import io.stitchgraph.protocol.metadata.VersionGap;
@@ -57,6 +55,7 @@ class MessageCodecTest {
                     2,
                     new GroupRequest.Append(new WriteBatch(
                             4, PAYLOAD, PAYLOAD, new WriteBatch.BanWrite(-5, true, List.of(new byte[] {65}))))),
+            new CallRequest(1, 2, new GroupRequest.FindBanDecisions(3, List.of(new byte[] {65}))),
             new CallRequest(
                     1,
                     2,
@@ -68,8 +67,7 @@ class MessageCodecTest {
                             true,
                             OptionalLong.of(2),
                             -7,
-                            List.of(new BanGroupRequest.Target(new byte[] {65}, new byte[] {3})),
-                            new SourceExport("a1", 18, true, false, HistoryId.parseText("7-5-16"), 5, List.of(4L)))),
+                            List.of(new BanGroupRequest.Target(new byte[] {65}, new byte[] {3})))),
             new CallRequest(
                     1,
                     2,

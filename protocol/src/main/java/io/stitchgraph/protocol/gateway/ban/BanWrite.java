@@ -10,7 +10,6 @@ import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
-import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
@@ -25,7 +24,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +38,6 @@ public final class BanWrite extends Request<BanResult> {
     private final boolean banned;
     private final OptionalLong basedOnVersion;
     private final long requestHash;
-    private final @Nullable SourceExport export;
-    /** The index of each key in the request, which export refers to. Empty without export. */
-    private final Map<ByteBuffer, Integer> keyIndexes;
 
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
     /** The parts that may have a position in their leader's queue. */
@@ -52,20 +47,13 @@ public final class BanWrite extends Request<BanResult> {
     private long version;
 
     /** keys are distinct keys of request. Without any, the result has version 0. */
-    public BanWrite(
-            Services services,
-            List<byte[]> keys,
-            BanRequest request,
-            Map<ByteBuffer, Integer> keyIndexes,
-            Callback<BanResult> callback) {
+    public BanWrite(Services services, List<byte[]> keys, BanRequest request, Callback<BanResult> callback) {
         super(callback);
         this.services = services;
         this.keys = keys;
-        this.keyIndexes = keyIndexes;
         banned = request.banned();
         basedOnVersion = request.basedOnVersion();
         requestHash = hashRequest(request);
-        export = request.export();
     }
 
     /** The shards store it, so it must not change between releases. */
@@ -216,12 +204,7 @@ public final class BanWrite extends Request<BanResult> {
                     banned,
                     basedOnVersion,
                     ticket,
-                    targets,
-                    export == null
-                            ? null
-                            : export.selectKeys(targets.stream()
-                                    .mapToInt(target ->
-                                            Objects.requireNonNull(keyIndexes.get(ByteBuffer.wrap(target.key()))))));
+                    targets);
             services.dispatcher()
                     .startCall(
                             shardId,

@@ -17,11 +17,8 @@ import io.stitchgraph.protocol.message.ResourceExhaustion;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -105,12 +102,6 @@ public final class Writes {
         if (refuseForExhaustion(true, keys.size(), callback)) {
             return;
         }
-        Map<ByteBuffer, Integer> keyIndexes = request.export() == null
-                ? Map.of()
-                : IntStream.range(0, keys.size())
-                        .boxed()
-                        .collect(
-                                Collectors.toMap(index -> ByteBuffer.wrap(keys.get(index)), index -> index, Math::min));
         Set<ByteBuffer> startedKeys = new HashSet<>();
         BiFunction<List<byte[]>, Callback<BanResult>, BanWrite> createWrite = (slice, onResult) -> new BanWrite(
                 services,
@@ -118,7 +109,6 @@ public final class Writes {
                         .filter(key -> startedKeys.add(ByteBuffer.wrap(key)))
                         .toList(),
                 request,
-                keyIndexes,
                 onResult);
         Request<BanResult> write = keys.size() <= MAX_ORDINARY_BATCH_EDGES
                 ? createWrite.apply(keys, callback)

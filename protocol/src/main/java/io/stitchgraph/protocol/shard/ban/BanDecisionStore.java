@@ -6,11 +6,8 @@ import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
-import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.message.WriteBatch;
-import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.storage.edge.EdgeStore;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -18,27 +15,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The last ban request and the last unban request of each key of one shard, on disk. They are the records of an {@link
  * EdgeStore} of their own, so a checkpoint writes only the new ones. A record is an edge from the key to the requested
- * state. The store keeps each edge's lowest version, so versions are stored in descending order. The target
- * of an export's state also has its {@link SourceExport}, so it overwrites neither a user's request nor another export's.
+ * state. The store keeps each edge's lowest version, so versions are stored in descending order. Only the first byte
+ * of a target counts: release 0.5.0 appended the export that a state came from.
  *
  * <p>A request that a client may send twice also leaves a <i>receipt</i> for each key: a decision under a key that no node
  * has. A write of nodes leaves a record that is no decision, so a salvage has those nodes without the labels.
- * A request that takes effect only after a gap in the versions also leaves a record with its loggedVersion.
  * Owned by the event loop.
  */
 public final class BanDecisionStore {
     private static final byte[] BAN = {'b'};
     private static final byte[] UNBAN = {'u'};
     private static final byte[] NEW_NODE = {'n'};
-    private static final byte LOGGED_VERSION = 'l';
     private static final byte[] TYPE = {'d'};
     private static final byte[] START = {};
 
@@ -60,41 +53,25 @@ public final class BanDecisionStore {
     }
 
     public void addDecisions(WriteBatch.BanWrite write, boolean banned, long version) {
-        byte[] state = banned ? BAN : UNBAN;
-        SourceExport export = write.export();
-        addRecords(
-                write.keys(),
-                index -> export == null
-                        ? state
-                        : export.selectKeys(IntStream.of(index))
-                                .encode(new ByteWriter().writeByte(state[0]))
-                                .toByteArray(),
-                version);
-        if (write.loggedVersion() > 0 && version - write.loggedVersion() >= VersionGap.MIN_DISTANCE) {
-            byte[] target = new ByteWriter()
-                    .writeByte(LOGGED_VERSION)
-                    .writeVarint(write.loggedVersion())
-                    .toByteArray();
-            addRecords(write.keys(), _ -> target, version);
-        }
+        addRecords(write.keys(), banned ? BAN : UNBAN, version);
     }
 
     public void addNewNodes(List<byte[]> keys, long version) {
         if (!keys.isEmpty()) {
-            addRecords(keys, _ -> NEW_NODE, version);
+            addRecords(keys, NEW_NODE, version);
         }
     }
 
-    private void addRecords(List<byte[]> keys, IntFunction<byte[]> toTarget, long version) {
+    private void addRecords(List<byte[]> keys, byte[] target, long version) {
         var writer = new ByteWriter();
-        for (int index = 0; index < keys.size(); index++) {
-            new Edge(keys.get(index), toTarget.apply(index), TYPE).encode(writer);
+        for (byte[] key : keys) {
+            new Edge(key, target, TYPE).encode(writer);
         }
         records.addEdges(invertVersion(version), writer.toByteArray(), 0, writer.getLength());
     }
 
     /** Passes the decisions of those distinct keys that have one, or null if the store is damaged or closed. */
-    public void readDecisions(List<byte[]> keys, Consumer<@Nullable Map<ByteBuffer, BanRecord>> callback) {
+    public void readDecisions(List<byte[]> keys, Consumer<@Nullable Map<ByteBuffer, BanDecision>> callback) {
         readSlice(keys, START, new HashMap<>(), callback);
     }
 
@@ -149,8 +126,8 @@ public final class BanDecisionStore {
     private void readSlice(
             List<byte[]> keys,
             byte[] position,
-            Map<ByteBuffer, BanRecord> decisions,
-            Consumer<@Nullable Map<ByteBuffer, BanRecord>> callback) {
+            Map<ByteBuffer, BanDecision> decisions,
+            Consumer<@Nullable Map<ByteBuffer, BanDecision>> callback) {
         int keyCount = Math.min(keys.size(), EdgeStore.MAX_SOURCE_COUNT);
         records.readEdges(keys.subList(0, keyCount), invertVersion(0), position, Integer.MAX_VALUE, slice -> {
             if (slice == null) {
@@ -158,7 +135,7 @@ public final class BanDecisionStore {
                 return;
             }
             for (VersionedEdge stored : slice.items()) {
-                decisions.merge(ByteBuffer.wrap(stored.edge().source()), decodeRecord(stored), BanRecord::mergeWith);
+                decisions.merge(ByteBuffer.wrap(stored.edge().source()), decodeRecord(stored), BanDecision::mergeWith);
             }
             byte[] nextPosition = slice.nextPosition();
             if (nextPosition != null) {
@@ -175,22 +152,12 @@ public final class BanDecisionStore {
         return stored.edge().target()[0] == NEW_NODE[0];
     }
 
-    private static BanRecord decodeRecord(VersionedEdge stored) {
-        if (isNewNode(stored)) {
-            return BanRecord.NONE;
-        }
-        var reader = new ByteReader(stored.edge().target());
-        int kind = reader.readByte();
-        long version = invertVersion(stored.version());
-        if (kind == LOGGED_VERSION) {
-            return new BanRecord(BanDecision.NONE, List.of(), Map.of(version, reader.readVarint()));
-        }
-        boolean banned = kind == BAN[0];
-        return reader.hasRemaining()
-                ? new BanRecord(
-                        BanDecision.NONE,
-                        List.of(new BanRecord.ExportState(SourceExport.decode(reader), banned, version)))
-                : new BanRecord(BanDecision.createFor(banned, version), List.of());
+    /** Release 0.5.0 also wrote records of the kind 'l', which are no decisions. */
+    private static BanDecision decodeRecord(VersionedEdge stored) {
+        byte kind = stored.edge().target()[0];
+        return kind == BAN[0] || kind == UNBAN[0]
+                ? BanDecision.createFor(kind == BAN[0], invertVersion(stored.version()))
+                : BanDecision.NONE;
     }
 
     private static long invertVersion(long version) {

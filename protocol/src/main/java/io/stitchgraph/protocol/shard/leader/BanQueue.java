@@ -2,12 +2,10 @@ package io.stitchgraph.protocol.shard.leader;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.HistoryId;
-import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
-import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.Bytes;
@@ -15,7 +13,6 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
-import io.stitchgraph.protocol.shard.ban.BanRecord;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
 import io.stitchgraph.protocol.shard.log.ShardEntry;
 import io.stitchgraph.protocol.shard.log.ShardLog;
@@ -30,7 +27,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the ban writes of a shard's leader for one term, and decides them in rounds. Owned by the event loop.
@@ -95,11 +91,10 @@ final class BanQueue {
                             .sum();
         }
 
-        boolean isCopy(int index, Map<ByteBuffer, BanRecord> decisions) {
+        boolean isCopy(int index, Map<ByteBuffer, BanDecision> decisions) {
             return !receiptKeys.isEmpty()
                     && decisions
-                                    .getOrDefault(receiptKeys.get(index), BanRecord.NONE)
-                                    .decision()
+                                    .getOrDefault(receiptKeys.get(index), BanDecision.NONE)
                                     .getVersion(write.banned())
                             > 0;
         }
@@ -112,7 +107,6 @@ final class BanQueue {
     private final ServerContext context;
     private final ShardLog log;
     private final DeltaFollower follower;
-    private final RootLink rootLink;
     private final BiConsumer<Caller, WriteBatch> appendWrite;
     private final CoalescingTask roundTask;
     /** By writeId, in the order of arrival. */
@@ -128,16 +122,10 @@ final class BanQueue {
     private boolean isClosed;
 
     /** @param appendWrite logs a decided write, and answers its caller when it has an assignment */
-    BanQueue(
-            ServerContext context,
-            ShardLog log,
-            DeltaFollower follower,
-            RootLink rootLink,
-            BiConsumer<Caller, WriteBatch> appendWrite) {
+    BanQueue(ServerContext context, ShardLog log, DeltaFollower follower, BiConsumer<Caller, WriteBatch> appendWrite) {
         this.context = context;
         this.log = log;
         this.follower = follower;
-        this.rootLink = rootLink;
         this.appendWrite = appendWrite;
         roundTask = new CoalescingTask(context, this::startRound);
     }
@@ -259,7 +247,7 @@ final class BanQueue {
     }
 
     /** Adds the ban changes that precede the decision store. Returns false if the labels do not have them yet. */
-    private boolean addUnrecordedDecisions(List<byte[]> keys, Map<ByteBuffer, BanRecord> decisions) {
+    private boolean addUnrecordedDecisions(List<byte[]> keys, Map<ByteBuffer, BanDecision> decisions) {
         long version = log.getLastUnrecordedBanVersion();
         if (version == 0) {
             return true;
@@ -269,26 +257,23 @@ final class BanQueue {
             return false;
         }
         LabelIndex labels = follower.getLabels().getIndex(version);
-        keys.forEach(key -> decisions.merge(
-                ByteBuffer.wrap(key),
-                new BanRecord(labels.findLastBanChanges(key, version), List.of()),
-                BanRecord::mergeWith));
+        keys.forEach(key ->
+                decisions.merge(ByteBuffer.wrap(key), labels.findLastBanChanges(key, version), BanDecision::mergeWith));
         return true;
     }
 
-    private void decideRound(List<Waiter> round, Map<ByteBuffer, BanRecord> decisions) {
+    private void decideRound(List<Waiter> round, Map<ByteBuffer, BanDecision> decisions) {
         // A later attempt may have replaced a waiter while the decisions were read.
         round.removeIf(waiter -> !waiter.equals(waiters.get(waiter.write.writeId())));
         Map<ByteBuffer, Lock> locks = new HashMap<>();
-        HistoryId historyId = context.view().getMetadata().content().findHistoryId(Long.MAX_VALUE);
         for (Waiter waiter : round) {
-            List<BanRecord> previous = waiter.keys.stream()
-                    .map(key -> decisions.getOrDefault(key, BanRecord.NONE))
+            List<BanDecision> previous = waiter.keys.stream()
+                    .map(key -> decisions.getOrDefault(key, BanDecision.NONE))
                     .toList();
             boolean banned = waiter.write.banned();
             long basedOnVersion = waiter.write.basedOnVersion().orElse(Long.MAX_VALUE);
             List<Integer> skippedIndexes = IntStream.range(0, previous.size())
-                    .filter(index -> isBlocked(waiter, index, previous.get(index), basedOnVersion, historyId))
+                    .filter(index -> previous.get(index).getVersion(!banned) > basedOnVersion)
                     .boxed()
                     .toList();
             if (!skippedIndexes.isEmpty()) {
@@ -316,16 +301,7 @@ final class BanQueue {
         }
     }
 
-    /** Returns true if stored has an opposite request after basedOnVersion that conflicts with waiter's key at index. */
-    private boolean isBlocked(
-            Waiter waiter, int index, BanRecord stored, long basedOnVersion, @Nullable HistoryId historyId) {
-        boolean banned = waiter.write.banned();
-        SourceExport export = waiter.write.export();
-        return stored.blocksRequest(
-                banned, basedOnVersion, export == null ? null : export.selectKeys(IntStream.of(index)), historyId);
-    }
-
-    private WriteBatch createBatch(Waiter waiter, List<BanRecord> previous, Map<ByteBuffer, BanRecord> decisions) {
+    private WriteBatch createBatch(Waiter waiter, List<BanDecision> previous, Map<ByteBuffer, BanDecision> decisions) {
         BanGroupRequest write = waiter.write;
         var changes = new ByteWriter();
         List<byte[]> keys = new ArrayList<>();
@@ -342,25 +318,12 @@ final class BanQueue {
                 keys.add(BanDecisionStore.createReceiptKey(write.requestHash(), target.key()));
             }
         }
-        SourceExport export = write.export();
         return new WriteBatch(
                 // A write that changes nothing rests on the nodes' states too, so it can expire like any other.
                 write.resolvedVersion(),
                 Bytes.wrap(changes),
                 Bytes.EMPTY,
-                new WriteBatch.BanWrite(
-                        write.writeId(),
-                        write.banned(),
-                        keys,
-                        export == null ? null : export.withoutGaps(),
-                        findLoggedVersion()));
-    }
-
-    /** The root sends version updates only after its audit and gap. The result is at least the version of each earlier round. */
-    private long findLoggedVersion() {
-        return rootLink.hasHeardFromRoot()
-                ? Math.max(context.view().getLatestVersion(), log.getBanFence().getLastVersion())
-                : 0;
+                new WriteBatch.BanWrite(write.writeId(), write.banned(), keys));
     }
 
     private void removeWaiter(Waiter waiter) {

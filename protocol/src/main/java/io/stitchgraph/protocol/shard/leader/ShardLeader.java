@@ -128,7 +128,7 @@ public final class ShardLeader {
         appendTask = new CoalescingTask(context, this::appendEntry);
         reportTask = new CoalescingTask(context, () -> sendReports(rootLink::sendCommand));
         reportTimeout = new CoalescingTask(context, this::checkReportTimeout);
-        banQueue = new BanQueue(context, log, follower, rootLink, this::queueWrite);
+        banQueue = new BanQueue(context, log, follower, this::queueWrite);
         stages = new StageLeader(context, shardId, replica, log, follower);
         shipping = new ShippingLeader(context, shardId, log, rootLink, groupCaller, edgeVersion, appendTask::runSoon);
         cutIndex = log.getCutIndex();

@@ -13,7 +13,6 @@ import io.stitchgraph.protocol.message.SalvagedWrites;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
-import io.stitchgraph.protocol.shard.ban.BanRecord;
 import io.stitchgraph.protocol.shard.label.LabelStore;
 import io.stitchgraph.protocol.shard.log.ShardLog;
 import java.nio.ByteBuffer;
@@ -228,11 +227,8 @@ public final class SalvageScan {
                 return;
             }
             List<BanChange> changes = keys.items().stream()
-                    .flatMap(key -> toChanges.apply(
-                            key,
-                            decisions
-                                    .getOrDefault(ByteBuffer.wrap(key), BanRecord.NONE)
-                                    .mergeRequests()))
+                    .flatMap(
+                            key -> toChanges.apply(key, decisions.getOrDefault(ByteBuffer.wrap(key), BanDecision.NONE)))
                     .toList();
             sendItems(new Slice<>(changes, keys.nextPosition()), SalvagedWrites::wrapBanChanges);
         });

@@ -98,8 +98,7 @@ public final class ShardReader {
                                     refuse(caller);
                                     return;
                                 }
-                                stored.forEach((key, record) ->
-                                        changes.merge(key, record.mergeRequests(), BanDecision::mergeWith));
+                                stored.forEach((key, decision) -> changes.merge(key, decision, BanDecision::mergeWith));
                                 var writer = new ByteWriter();
                                 for (byte[] key : search.keys()) {
                                     BanDecision decision = changes.getOrDefault(ByteBuffer.wrap(key), BanDecision.NONE);

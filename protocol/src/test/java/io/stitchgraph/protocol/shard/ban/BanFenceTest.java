@@ -54,8 +54,7 @@ class BanFenceTest {
                 true,
                 OptionalLong.empty(),
                 BanGroupRequest.NO_TICKET,
-                List.of(),
-                null);
+                List.of());
         List<String> responses = new ArrayList<>();
         var messenger = new Messenger(0, platform.loop(), platform.network(), (_, message) -> {
             var response = (CallResponse) message;

@@ -235,8 +235,7 @@ class ShardLeaderTest {
                 banned,
                 OptionalLong.of(0),
                 ticket,
-                targets,
-                null);
+                targets);
         server.runTask(() -> leader.handleBans(new Caller(server.context.messenger(), GATEWAY_ID, callId), attempt));
     }
 

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.shard.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
@@ -14,14 +15,17 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.message.WriteBatch;
-import io.stitchgraph.protocol.shard.ban.BanRecord;
+import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
 import io.stitchgraph.protocol.shard.stage.ChunkFile;
+import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.testkit.SimulatedCluster;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,28 +73,22 @@ class ShardLogTest {
         assertThat(log.getLastUnrecordedBanVersion()).isEqualTo(6);
     }
 
-    /** Release 0.4.0 logged entries of format 2, whose ban writes have no loggedVersion. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void datesUnbanOfEarlierReleaseOnlyIfItsAssignmentFollowsUpgrade(boolean isAssignmentUpgraded) {
-        ShardLog log = openLog();
+    /** Release 0.5.0 appended an export to its states, and wrote a record of the kind 'l' for a request across a gap. */
+    @Test
+    void readsBanRecordsOfRelease050AsDecisions() {
+        EdgeStore records = openLog().getEdgeStore();
         byte[] key = {'a'};
-        var entry = new ByteWriter().writeByte(2).writeVarint(0).writeVarint(1);
-        entry.writeVarint(4).writeVarint(0).writeVarint(0).writeByte(2);
-        entry.writeLong(-5).writeBoolean(false).writeVarint(1).writeBytes(key);
-        log.applyEntry(ShardEntry.decodeBytes(1, TERM, entry.toByteArray()));
-        long version = 1L << 49;
-        byte[] assignment = encodeReleasedEntry(List.of(new VersionAssignment(0, 1, TERM, version)), false, List.of());
-        if (!isAssignmentUpgraded) {
-            assignment[0] = 2;
-        }
-        log.applyEntry(ShardEntry.decodeBytes(2, TERM, assignment));
+        Map.of(3L, "u", 5L, "b\2a1\22\1\1", 7L, "u\2a1\23\1\1", 9L, "l\4").forEach((version, target) -> {
+            var writer = new ByteWriter();
+            new Edge(key, target.getBytes(StandardCharsets.UTF_8), new byte[] {'d'}).encode(writer);
+            records.addEdges(WriteBatch.NO_LOOKUPS - version, writer.toByteArray(), 0, writer.getLength());
+        });
 
-        List<BanRecord> records = new ArrayList<>();
-        log.getBanDecisions().readDecisions(List.of(key), decisions -> records.addAll(decisions.values()));
-        cluster.getScheduler().runUntil(() -> !records.isEmpty(), TIMEOUT);
+        List<BanDecision> decisions = new ArrayList<>();
+        new BanDecisionStore(records).readDecisions(List.of(key), stored -> decisions.addAll(stored.values()));
+        cluster.getScheduler().runUntil(() -> !decisions.isEmpty(), TIMEOUT);
 
-        assertThat(records.getFirst().loggedVersions().containsKey(version)).isEqualTo(isAssignmentUpgraded);
+        assertThat(decisions).containsExactly(new BanDecision(5, 7));
     }
 
     /** Two shards can have equal cuts, so only the keys tell their checkpoints apart. */
