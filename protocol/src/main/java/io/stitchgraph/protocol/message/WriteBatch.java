@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.core.GraphChanges;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.SourceExport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,9 +27,14 @@ public record WriteBatch(
     private static final int EDGES = 0;
     private static final int UNRECORDED_BANS = 1;
     private static final int BANS = 2;
+    // Only release 0.5.0 wrote these. They add the export that the states came from, a version, or both.
     private static final int EXPORT_BANS = 3;
     private static final int DATED_BANS = 4;
     private static final int DATED_EXPORT_BANS = 5;
+
+    // The optional fields of such an export.
+    private static final int HISTORY_FLAG = 2;
+    private static final int CHANGE_VERSIONS_FLAG = 4;
 
     public static WriteBatch decode(ByteReader reader) {
         return new WriteBatch(reader.readVarint(), Bytes.decode(reader), Bytes.decode(reader), decodeBanWrite(reader));
@@ -43,15 +47,10 @@ public record WriteBatch(
         if (banWrite == null) {
             writer.writeByte(EDGES);
         } else {
-            SourceExport export = banWrite.export();
-            writer.writeByte(export == null ? DATED_BANS : DATED_EXPORT_BANS)
+            writer.writeByte(BANS)
                     .writeLong(banWrite.writeId())
                     .writeBoolean(Objects.requireNonNull(banWrite.banned()))
                     .writeList(banWrite.keys(), (key, out) -> out.writeBytes(key));
-            if (export != null) {
-                export.encode(writer);
-            }
-            writer.writeVarint(banWrite.loggedVersion());
         }
     }
 
@@ -65,12 +64,29 @@ public record WriteBatch(
             reader.readVarint(); // A version that only the leader of that time needed.
             return new BanWrite(writeId, null, reader.readList(ByteReader::readBytes));
         }
-        return new BanWrite(
-                writeId,
-                reader.readBoolean(),
-                reader.readList(ByteReader::readBytes),
-                kind == EXPORT_BANS || kind == DATED_EXPORT_BANS ? SourceExport.decode(reader) : null,
-                kind == BANS || kind == EXPORT_BANS ? 0 : reader.readVarint());
+        var banWrite = new BanWrite(writeId, reader.readBoolean(), reader.readList(ByteReader::readBytes));
+        if (kind == EXPORT_BANS || kind == DATED_EXPORT_BANS) {
+            skipExport(reader);
+        }
+        if (kind == DATED_BANS || kind == DATED_EXPORT_BANS) {
+            reader.readVarint();
+        }
+        return banWrite;
+    }
+
+    private static void skipExport(ByteReader reader) {
+        reader.readString(); // The cluster id.
+        reader.readVarint(); // The export's version.
+        reader.readBoolean(); // Whether it had all ban changes.
+        int flags = reader.readVarint32();
+        if ((flags & HISTORY_FLAG) != 0) {
+            reader.readVarint(); // The history's tag.
+            reader.readList(in -> List.of(in.readVarint(), in.readVarint())); // Its gaps.
+            reader.readVarint(); // The last version before the next gap.
+        }
+        if ((flags & CHANGE_VERSIONS_FLAG) != 0) {
+            reader.readList(ByteReader::readVarint);
+        }
     }
 
     /** Returns the keys of a write of nodes, which has neither edges nor bans. Any other batch has none. */
@@ -96,28 +112,10 @@ public record WriteBatch(
      * @param writeId the same across retries
      * @param banned null in a log entry of format 1, which has only the changes
      * @param keys every key that is not skipped, also those whose state does not change
-     * @param export null for a user's decision
-     * @param loggedVersion the root's newest version that the leader knew, or 0. It is above the gap of
-     *     every recovery that preceded the leader's start.
      */
-    public record BanWrite(
-            long writeId,
-            @Nullable Boolean banned,
-            List<byte[]> keys,
-            @Nullable SourceExport export,
-            long loggedVersion) {
-        public BanWrite(long writeId, @Nullable Boolean banned, List<byte[]> keys) {
-            this(writeId, banned, keys, null, 0);
-        }
-
-        public BanWrite withLoggedVersion(long newLoggedVersion) {
-            return new BanWrite(writeId, banned, keys, export, newLoggedVersion);
-        }
-
+    public record BanWrite(long writeId, @Nullable Boolean banned, List<byte[]> keys) {
         int estimateByteCount() {
-            return 30
-                    + (export == null ? 0 : export.encode(new ByteWriter()).getLength())
-                    + keys.stream().mapToInt(key -> 2 + key.length).sum();
+            return 30 + keys.stream().mapToInt(key -> 2 + key.length).sum();
         }
     }
 }

@@ -113,11 +113,6 @@ public record ShardEntry(
         return isStage() || !batches.isEmpty() || !shipping.shipments().isEmpty();
     }
 
-    /** Returns true if its release logs a loggedVersion with each ban write. */
-    boolean hasLoggedVersions() {
-        return bytes[0] >= FORMAT_VERSION;
-    }
-
     /** Returns a stage entry that only holds this one's position, until the root's cut includes it. */
     public ShardEntry withoutRecords() {
         return decodeBytes(index, term, encodeStageBytes(List.of(), 0));

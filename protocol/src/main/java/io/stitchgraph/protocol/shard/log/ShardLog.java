@@ -441,7 +441,7 @@ public final class ShardLog {
             entry = unversionedEntries.removeFirst();
             unversionedBytes -= entry.bytes().length;
             for (WriteBatch batch : entry.batches()) {
-                applyBatch(batch, assignment.version(), loggingEntry.hasLoggedVersions() && !entry.hasLoggedVersions());
+                applyBatch(batch, assignment.version());
             }
             if (assignment.version() != VersionAssignment.EXPIRED) {
                 addEdges(entry, assignment.version(), loggingEntry.shipsEdges());
@@ -462,14 +462,9 @@ public final class ShardLog {
         }
     }
 
-    /** @param spansUpgrade whether an earlier release has logged batch, but not its assignment */
-    private void applyBatch(WriteBatch batch, long version, boolean spansUpgrade) {
+    private void applyBatch(WriteBatch batch, long version) {
         WriteBatch.BanWrite banWrite = batch.banWrite();
         if (banWrite != null) {
-            if (spansUpgrade) {
-                // The version of the previous round precedes the upgrade's gap, and follows every earlier change.
-                banWrite = banWrite.withLoggedVersion(Math.max(1, banFence.getLastVersion()));
-            }
             banFence.removePending(banWrite.writeId());
             if (version != VersionAssignment.EXPIRED) {
                 banFence.addVersioned(banWrite.writeId(), version);
