@@ -203,6 +203,7 @@ class RestoreTest {
         var begin = new RestoreStep.Begin(0, "original", EXPORT_VERSION, true);
         long restoreId = sendStep(begin).orElseThrow().id();
         long partialVersion = writeEdge("account:2", "card:2");
+        assertNoAnswerAfter(earlyVersion);
         assertRefusedEverywhere(earlyVersion, "no export is known to be loaded whole");
         finishShard(restoreId, 0);
         assertThat(finishShard(restoreId, 1)).isEmpty();
@@ -221,6 +222,7 @@ class RestoreTest {
         assertThat(sendStep(new RestoreStep.Begin(laterVersion, "original", EXPORT_VERSION, true)))
                 .isPresent();
         writeEdge("account:4", "card:4");
+        assertNoAnswerAfter(laterVersion);
         assertRefusedEverywhere(laterVersion, "no export is known to be loaded whole");
         assertThat(sendStep(new RestoreStep.End())).isEmpty();
         assertThat(waitFor(sendPinnedRead(1, laterVersion)).isSuccessful()).isTrue();
@@ -279,6 +281,18 @@ class RestoreTest {
         }
         script.runFor(Duration.ofSeconds(2));
         assertThat(script.cluster.getStatuses().getFirst().graph().nodeCount()).isEqualTo(51);
+    }
+
+    /** Until a server learns of the restore, as it does from a fresh read, its stale reads may show the graph before it. */
+    private void assertNoAnswerAfter(long lastVersion) {
+        for (int serverId : script.cluster.getServerIds()) {
+            Call<Components> staleRead = waitFor(sendRead(serverId, STALE));
+            if (staleRead.isSuccessful()) {
+                assertThat(staleRead.getResult().stamp().version()).isLessThanOrEqualTo(lastVersion);
+            }
+            assertThat(waitFor(sendRead(serverId, ReadMode.FRESH)).getErrorCode())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+        }
     }
 
     private void assertRefusedEverywhere(long version, String expectedReason) {

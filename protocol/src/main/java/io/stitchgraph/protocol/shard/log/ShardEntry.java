@@ -20,9 +20,7 @@ public record ShardEntry(
         List<WriteBatch> batches,
         ShippingRecords shipping,
         List<StageRequest.ShardRecord> stageRecords) {
-    /** Formats 2, 4 and 6 each add a kind of {@link WriteBatch} to format 1. */
-    private static final int FORMAT_VERSION = 6;
-
+    // Formats 2, 4 and 6 each add a kind of {@link WriteBatch} to format 1.
     private static final int STAGE_FORMAT_VERSION = 3;
 
     /** Has the layout of format 4, and states {@link #hasCompleteVersions}. */

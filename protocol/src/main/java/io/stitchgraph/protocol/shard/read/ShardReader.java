@@ -81,7 +81,7 @@ public final class ShardReader {
 
     public void handleBanSearch(Caller caller, GroupRequest.FindBanDecisions search) {
         long version = search.version();
-        boolean hasVersion = follower.hasApplied(version, false);
+        boolean hasVersion = follower.hasApplied(version);
         if (!isServing() || (follower.isBehind() && !hasVersion)) {
             refuse(caller);
         } else if (!hasVersion) {
