@@ -51,6 +51,9 @@ final class Call<T> {
     private static final long MAX_SERVER_TIMEOUT_MILLIS = 60_000;
     private static final int MAX_ACTIVE_ATTEMPTS = 3;
 
+    /** With more calls pending, one that a window refuses does not wait, or their timers would saturate the I/O threads. */
+    private static final int MAX_DELAYED_CALL_COUNT = 4096;
+
     final CompletableFuture<T> result = new CallFuture<>(this::fail);
     final CallSettings settings;
     final long deadlineNanos;
@@ -106,16 +109,18 @@ final class Call<T> {
                 getRequest();
             }
         } catch (RuntimeException e) {
-            releaseWindow();
+            releaseWindow(/* isTimeout= */ false);
             throw e;
         }
     }
 
     /** A call that the window refuses, and that cannot be retried in time, fails without any work on an I/O thread. */
     void submit() {
-        if (lastError != null
-                && (settings.maxAttempts() == 1
-                        || settings.timeoutNanos() <= TimeUnit.MILLISECONDS.toNanos(OVERLOAD_RETRY_MILLIS))) {
+        if (lastError == null) {
+            transport.retryBudget.recordCall();
+        } else if (settings.maxAttempts() == 1
+                || transport.getPendingCallCount() > MAX_DELAYED_CALL_COUNT
+                || settings.timeoutNanos() <= TimeUnit.MILLISECONDS.toNanos(OVERLOAD_RETRY_MILLIS)) {
             fail(lastError);
             return;
         }
@@ -343,7 +348,7 @@ final class Call<T> {
         if (window != null && error.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
             window.recordRefusal(error.getDetail(), System.nanoTime());
         }
-        releaseWindow();
+        releaseWindow(error.getCode() == ErrorCode.DEADLINE_EXCEEDED);
         if (result.isDone()) {
             return;
         }
@@ -422,6 +427,7 @@ final class Call<T> {
 
     /** Fails with a server's last refusal if there was one, because it names the cause. */
     private void failAtDeadline() {
+        releaseWindow(/* isTimeout= */ true);
         if (rejection != null) {
             fail(rejection);
             return;
@@ -472,8 +478,11 @@ final class Call<T> {
         return !wasFinished;
     }
 
-    private synchronized void releaseWindow() {
+    private synchronized void releaseWindow(boolean isTimeout) {
         if (heldWindow != null) {
+            if (isTimeout) {
+                heldWindow.recordTimeout();
+            }
             heldWindow.release();
             heldWindow = null;
         }
@@ -481,7 +490,7 @@ final class Call<T> {
 
     private void release(@Nullable StitchgraphException error) {
         transport.releaseCall();
-        releaseWindow();
+        releaseWindow(/* isTimeout= */ false);
         if (isSubmitted) {
             home.run(() -> {
                 home.calls.remove(this);

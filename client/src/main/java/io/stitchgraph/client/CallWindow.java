@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Limits the checks in flight to a server that refuses some with a 429. Even a refusal costs that server some work, so
  * a large excess, such as that of callers who retry at once, must fail here. Each refusal shrinks the window by 1, and
  * each success grows it by a fraction of that. So the refusals settle at that fraction of the successes, and the server
- * stays busy. Timeouts change nothing, so a stall is never throttled. Thread-safe.
+ * stays busy. Only a refusal starts the limit, so a stall is never throttled. Thread-safe.
  */
 final class CallWindow {
     private static final double GROWTH_PER_SUCCESS = 0.5;
@@ -44,6 +44,11 @@ final class CallWindow {
 
     synchronized void recordSuccess() {
         size += GROWTH_PER_SUCCESS;
+    }
+
+    /** The flood before the first refusal makes the window far too large, and most of its calls expire unsent. */
+    synchronized void recordTimeout() {
+        size = Math.max(MIN_SIZE, size - 1);
     }
 
     synchronized void recordRefusal(String detail, long nowNanos) {

@@ -172,6 +172,10 @@ final class Transport implements AutoCloseable {
                 endpoint, key -> new HttpPool(loop, key, connector, binding, maxPoolConnections));
     }
 
+    int getPendingCallCount() {
+        return pendingCallCount.get();
+    }
+
     void releaseCall() {
         pendingCallCount.decrementAndGet();
     }
@@ -234,7 +238,6 @@ final class Transport implements AutoCloseable {
         if (listener != null) {
             notifyListener(() -> listener.onStart(operation.getName(), settings.requestId()));
         }
-        retryBudget.recordCall();
         if (pendingCallCount.incrementAndGet() > maxPendingCalls) {
             call.fail(new StitchgraphException(
                     ErrorCode.RESOURCE_EXHAUSTED, "the client has reached maxPendingCalls=" + maxPendingCalls));

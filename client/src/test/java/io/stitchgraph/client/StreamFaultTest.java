@@ -140,6 +140,20 @@ class StreamFaultTest extends StreamFixture {
     }
 
     @Test
+    void boundsCallsThatWaitForOverloadedServer() throws Exception {
+        StubStreamServer server = startCluster(1).get(0);
+        StitchgraphClient client = createRoutedClient(createStreamOptions(server));
+        server.handler = request -> StubStreamServer.createError("RESOURCE_EXHAUSTED");
+        startWrites(client, 200);
+        waitUntil(() -> server.requests.size() >= 300);
+
+        assertThat(startWrites(client, 10_000).stream()
+                        .filter(write -> !write.isDone())
+                        .count())
+                .isBetween(1000L, 9000L);
+    }
+
+    @Test
     void finishesCallsThatWindowDelaysIfTimeoutAllowsRetry() throws Exception {
         StubStreamServer server = startCluster(1).get(0);
         StitchgraphClient client = createRoutedClient(createStreamOptions(server));

@@ -40,6 +40,7 @@ public final class SpikeBenchmark implements Callable<Integer> {
     private static final int MAX_INTERVAL_COUNT = 36_000;
     private static final int RAMP_SECONDS = 3;
     private static final double RAMP_FACTOR = 1.15;
+    private static final int WARM_UP_CONCURRENCY = 2048;
     private static final double NORMAL_LOAD = 0.5;
 
     /** Service is normal in an interval in which this share of the checks is in time. */
@@ -70,7 +71,7 @@ public final class SpikeBenchmark implements Callable<Integer> {
     private int spikeSeconds = 10;
 
     @Option(names = "--warmup-seconds", description = "The duration of the closed loop before the first step.")
-    private int warmUpSeconds = 30;
+    private int warmUpSeconds = 60;
 
     @Option(names = "--clients", description = "Clients, each with its own connections and generator thread.")
     private int clientCount = 8;
@@ -96,7 +97,9 @@ public final class SpikeBenchmark implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         startClients();
-        double capacity = findCapacity();
+        int warmInterval = getInterval(System.nanoTime()) - (RAMP_SECONDS + 1) * INTERVALS_PER_SECOND;
+        double closedLoopRate = Math.max(100, getRate(new Step(warmInterval, RAMP_SECONDS), Count.IN_TIME));
+        double capacity = findCapacity(closedLoopRate);
         activeRetryCount = retryCount;
         List<String> results = new ArrayList<>(List.of("capacity_per_second %.0f".formatted(capacity)));
         // Without refusals as its signal, a cluster can need long to work off the last step of the ramp.
@@ -133,7 +136,7 @@ public final class SpikeBenchmark implements Callable<Integer> {
         }
         long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(warmUpSeconds);
         for (StitchgraphClient client : clients) {
-            for (int index = 0; index < 32; index++) {
+            for (int index = 0; index < WARM_UP_CONCURRENCY / clientCount; index++) {
                 repeatChecks(client.async(), endNanos);
             }
         }
@@ -151,9 +154,8 @@ public final class SpikeBenchmark implements Callable<Integer> {
     }
 
     /** Returns the highest goodput of a ramp without retries, which ends after three steps that miss a tenth of their checks. */
-    private double findCapacity() throws InterruptedException {
-        int warmInterval = getInterval(System.nanoTime()) - (RAMP_SECONDS + 1) * INTERVALS_PER_SECOND;
-        double rate = Math.max(100, 0.7 * getRate(new Step(warmInterval, RAMP_SECONDS), Count.IN_TIME));
+    private double findCapacity(double closedLoopRate) throws InterruptedException {
+        double rate = 0.6 * closedLoopRate;
         double minLastRate = 2 * rate;
         double capacity = 0;
         for (int overloadedCount = 0; overloadedCount < 3 || rate < minLastRate; rate *= RAMP_FACTOR) {

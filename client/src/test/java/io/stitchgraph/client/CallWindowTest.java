@@ -1,0 +1,58 @@
+package io.stitchgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class CallWindowTest {
+    private final CallWindow window = new CallWindow();
+
+    /** Returns how many of offeredCount calls got a slot. */
+    private int acquireSlots(int offeredCount, long nowNanos) {
+        int count = 0;
+        while (count < offeredCount && window.tryAcquire(nowNanos) == null) {
+            count++;
+        }
+        return count;
+    }
+
+    private void expireCalls(int count) {
+        for (int index = 0; index < count; index++) {
+            window.recordTimeout();
+            window.release();
+        }
+    }
+
+    @Test
+    void limitsNothingAfterTimeoutsAlone() {
+        expireCalls(acquireSlots(1000, 0));
+        assertThat(acquireSlots(1000, 0)).isEqualTo(1000);
+    }
+
+    @Test
+    void forgetsFloodThatExpiresAfterRefusalAndEndsLimitLater() {
+        acquireSlots(10_000, 0);
+        window.recordRefusal("busy", 0);
+        expireCalls(10_000);
+        assertThat(acquireSlots(1000, 0)).isLessThan(50);
+        assertThat(acquireSlots(1000, TimeUnit.SECONDS.toNanos(1))).isEqualTo(1000);
+    }
+
+    @Test
+    void keepsServerBusyWithFewerRefusalsThanSuccesses() {
+        int capacity = 100;
+        for (int round = 0; round < 100; round++) {
+            int sentCount = acquireSlots(40 * capacity, round);
+            for (int index = 0; index < sentCount; index++) {
+                if (index < sentCount - capacity) {
+                    window.recordRefusal("busy", round);
+                } else {
+                    window.recordSuccess();
+                }
+                window.release();
+            }
+            assertThat(round == 0 ? capacity : sentCount).isBetween(capacity, 2 * capacity);
+        }
+    }
+}
