@@ -90,7 +90,7 @@ class BehaviorTest(unittest.TestCase):
         self.cluster_directory = self.directory / "graph"
         hosts = [f"graph-{ordinal}.graph-peers.fraud.svc@{zone}" for ordinal, zone in enumerate("abc")]
         self.run_cluster_command("init", "--service-name", SERVICE_NAME, *hosts)
-        self.runtime.apply_secrets(json.loads(self.run_cluster_command("print-secrets")))
+        self.apply_secrets()
         self.context = ssl.create_default_context(cafile=self.cluster_directory / "ca.pem")
         self.headers = {"Authorization": "Bearer " + (self.cluster_directory / "write.token").read_text().strip(), "Content-Type": "application/json"}
         self.acknowledged_count = 0
@@ -111,7 +111,11 @@ class BehaviorTest(unittest.TestCase):
         return super().run(result)
 
     def run_cluster_command(self, name, *arguments):
-        return run_command(HOME / "bin/stitchgraph", "cluster", name, "--directory", self.cluster_directory, *arguments)
+        environment = {**os.environ, "STITCHGRAPH_JAVA_OPTS": f"-Djdk.net.hosts.file={self.runtime.hosts_file}"}
+        return run_command(HOME / "bin/stitchgraph", "cluster", name, "--directory", self.cluster_directory, *arguments, env=environment)
+
+    def apply_secrets(self):
+        self.runtime.apply_secrets(json.loads(self.run_cluster_command("print-secrets")))
 
     def install_chart(self, *settings):
         self.assertIn("The cluster is created", self.runtime.apply_objects(render_chart(SMALL_SERVER, *settings)))
@@ -195,6 +199,20 @@ class BehaviorTest(unittest.TestCase):
         self.runtime.create_pod("graph-2")
         deleted.process.wait(40)
         self.write_and_check(self.runtime.pods["graph-0"])
+
+    def test_reuses_ordinal_of_removed_server(self):
+        self.install_chart()
+        credentials = ["--ca-file", self.cluster_directory / "ca.pem", "--token-file", self.cluster_directory / "admin.token"]
+        for server_id in [3, 4]:
+            self.assertIn(f"Server {server_id} is added", self.run_cluster_command("add-server", "graph-3.graph-peers.fraud.svc@a"))
+            self.apply_secrets()
+            self.runtime.apply_objects(render_chart(SMALL_SERVER, "replicas=4", is_upgrade=True))
+            self.runtime.wait_until_ready()
+            self.write_and_check(self.runtime.pods["graph-3"])
+            self.run_cluster_command("remove-server", "--id", server_id, "--url=https://graph-0.graph-peers.fraud.svc:7400", *credentials)
+            self.runtime.pods["graph-3"].delete_gracefully()
+            shutil.rmtree(self.runtime.get_claim("data", "graph-3"))
+            self.write_and_check()
 
     def test_never_founds_again(self):
         self.install_chart()
