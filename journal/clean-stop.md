@@ -38,6 +38,21 @@ A script then showed that the two proofs do not intersect: the root stands in fo
 The guess had been that the root's fence makes this harmless. It did refuse all writes, but A and B had committed an entry by then, so C counted as diverged and the shard stayed read-only for good.
 Only the root, which has no witness, writes a record now (`RecreatedServerTest.refusesCopyFromStopAfterRootHasStoodInForRemainingReplica`).
 
+The marker has the same gap, which the same script shows with a server that moves to another machine and back. It is open, and an expected failure.
+
+## How much the tests detect
+
+Each rule was removed in turn. The random schedules are the 150 seeds of `FaultScheduleTest` with clean stops.
+
+| Rule removed | Failing cases of `CleanStopTest` | Random schedules fail |
+| --- | --- | --- |
+| The record itself | 11 | No, because they end with all servers running |
+| Only the confirmer confirms | 5 | Yes |
+| The run claims a generation | 5 | Yes |
+| A marker does not excuse the run | 3 | Yes |
+| The claim makes the disk unverified | 1 | No |
+| Without a marker, the peers are verified | 1 | No |
+
 ## Founding from a read-only Secret
 
 | Option | Verdict |

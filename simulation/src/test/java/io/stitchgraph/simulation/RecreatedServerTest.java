@@ -7,11 +7,13 @@ import io.stitchgraph.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server stops cleanly and returns without its marker, as a recreated pod does. */
 final class RecreatedServerTest {
@@ -64,6 +66,34 @@ final class RecreatedServerTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesCopyFromStopAfterRootHasStoodInForRemainingReplica(boolean isLaterDiskEmpty) {
+        returnToOldDiskAfterWitness(serverId -> {
+            SimulatedDisk.Snapshot stoppedDisk = stopServer(serverId);
+            if (isLaterDiskEmpty) {
+                script.getServer(serverId).getDisk().wipe();
+            }
+            return () -> restoreDisk(serverId, stoppedDisk);
+        });
+        script.recoverAndAudit();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "the marker and the remaining replica confirm the old disk, and both commit an entry that the newest log lacks",
+            withExceptions = ViolationError.class)
+    void recoversFromReturnToEarlierMachineAfterRootHasStoodInForRemainingReplica() {
+        returnToOldDiskAfterWitness(serverId -> {
+            script.getServer(serverId).moveToOtherMachine();
+            return () -> {
+                script.getServer(serverId).moveToOtherMachine();
+                script.cluster.startServer(serverId);
+            };
+        });
+        script.recoverAndAudit();
+    }
+
+    /** stopServer stops a replica's server, and returns the task that starts it on the disk of that moment. */
+    private void returnToOldDiskAfterWitness(IntFunction<Runnable> stopServer) {
         script = new ScriptedCluster(1, 12, 3);
         List<Integer> rootIds = script.getReplicaIds(ROOT);
         int shardId = IntStream.range(0, 3)
@@ -80,21 +110,17 @@ final class RecreatedServerTest {
         script.writeEdge(gatewayId, script.findKey("first", shardId), "target");
         script.runFor(Duration.ofSeconds(1));
         script.getServer(absentId).crash();
-        SimulatedDisk.Snapshot stoppedDisk = stopServer(stoppedId);
+        Runnable startOnOldDisk = stopServer.apply(stoppedId);
         script.getServer(remainingId).crash();
-        if (isLaterDiskEmpty) {
-            script.getServer(stoppedId).getDisk().wipe();
-        }
         List.of(stoppedId, absentId).forEach(script.cluster::startServer);
         script.writeEdge(gatewayId, script.findKey("last", shardId), "target");
         script.getServer(absentId).crash();
-        restoreDisk(stoppedId, stoppedDisk);
+        startOnOldDisk.run();
         script.cluster.startServer(remainingId);
         script.runFor(Duration.ofSeconds(20));
 
         Call<?> write = script.client.waitForCall(script.sendEdge(gatewayId, script.findKey("refused", shardId), "x"));
         assertThat(write.isSuccessful()).isFalse();
-        script.recoverAndAudit();
     }
 
     @Test
