@@ -378,7 +378,11 @@ public final class ImportCommand implements Callable<Integer> {
 
     private RecordSink readInputs(RecordSink.EdgeConsumer consumer, PrintWriter messageWriter) throws IOException {
         var sink = new RecordSink(input, restrictRecords(consumer), messageWriter, maxBadRowCount);
-        InputReader.readInputs(inputFiles, input, sink);
+        if (isStream) {
+            InputReader.readStreams(inputFiles, input, sink);
+        } else {
+            InputReader.readInputs(inputFiles, input, sink);
+        }
         return sink;
     }
 

@@ -3,7 +3,6 @@ package io.stitchgraph.cli.importer;
 import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
 import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.cli.cluster.TestPorts;
@@ -27,8 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.lang3.ThreadUtils;
 import org.apache.commons.lang3.function.Failable;
@@ -39,7 +36,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of an ordinary import's bans and edges. Every account is banned, so no version may approve its card. */
 @Timeout(300)
@@ -272,34 +268,12 @@ class BanOrderClusterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "the pipe has only the decompressed text, which equals that of an intact file with other keys")
-    void storesNothingThatAnotherProgramDecompressedFromADamagedFile() throws IOException {
-        var compressed = new ByteArrayOutputStream();
-        try (var gzip = new GZIPOutputStream(compressed) {
-            {
-                def.setLevel(Deflater.NO_COMPRESSION);
-            }
-        }) {
-            gzip.write("source,target\naccount:g1,card:g1\n".getBytes(StandardCharsets.UTF_8));
-        }
-        byte[] damaged = compressed
-                .toString(StandardCharsets.ISO_8859_1)
-                .replace("card:g1", "card:g3")
-                .getBytes(StandardCharsets.ISO_8859_1);
-        // Like zcat, GZIPInputStream returns the text before it compares the checksum.
-        var text = new ByteArrayOutputStream();
-        try (var gzip = new GZIPInputStream(new ByteArrayInputStream(damaged))) {
-            var _ = catchIOException(() -> gzip.transferTo(text));
+    void streamsNoEdgeOfListOfFlags() {
+        try (var _ = new RestoreTestBase.StandardInput(List.of("95001,1", "95002,1", "95003,0"))) {
+            assertThat(runCommand(cluster, "import", "--stream").error()).contains("only booleans");
         }
 
-        try (var _ = new RestoreTestBase.StandardInput(
-                text.toString(StandardCharsets.UTF_8).lines().toList())) {
-            runCommand(cluster, "import");
-        }
-
-        assertThat(client.readComponent("card:g3", ReadMode.FRESH).component().exists())
+        assertThat(client.readComponent("95001", ReadMode.FRESH).component().exists())
                 .isFalse();
     }
 

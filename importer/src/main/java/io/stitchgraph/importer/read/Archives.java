@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * visitor stops early. No member is extracted under its own name.
  */
 final class Archives {
-    /** Receives each data file of an archive. */
+    /** Receives each file of an archive. */
     interface MemberVisitor {
         void visitMember(String path, InputStream content) throws IOException;
     }
@@ -74,8 +74,8 @@ final class Archives {
         var markers = new CommitMarkers();
         for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
             markers.addFile(entry.getName(), () -> CloseShieldInputStream.wrap(tar));
-            if (!entry.isDirectory() && PartNames.isData(name, entry.getName())) {
-                checkNotLink(entry.getName(), entry.isSymbolicLink() || entry.isLink());
+            if (!entry.isDirectory()) {
+                checkNotLink(name, entry.getName(), entry.isSymbolicLink() || entry.isLink());
                 visitor.visitMember(entry.getName(), tar);
             }
             tar.transferTo(OutputStream.nullOutputStream());
@@ -107,8 +107,8 @@ final class Archives {
             }
             markers.checkDataFiles();
             for (ZipArchiveEntry entry : entries) {
-                if (!entry.isDirectory() && PartNames.isData(name, entry.getName())) {
-                    checkNotLink(entry.getName(), entry.isUnixSymlink());
+                if (!entry.isDirectory()) {
+                    checkNotLink(name, entry.getName(), entry.isUnixSymlink());
                     try (CheckedInputStream content = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
                         visitor.visitMember(entry.getName(), content);
                         content.transferTo(OutputStream.nullOutputStream());
@@ -129,8 +129,8 @@ final class Archives {
                 String path = entry.getName() == null ? "(unnamed)" : entry.getName();
                 SevenZArchiveEntry member = entry;
                 markers.addFile(path, () -> CloseShieldInputStream.wrap(archive.getInputStream(member)));
-                if (!entry.isDirectory() && PartNames.isData(name, path)) {
-                    checkNotLink(path, isLink(entry));
+                if (!entry.isDirectory()) {
+                    checkNotLink(name, path, isLink(entry));
                     InputStream content = archive.getInputStream(entry);
                     visitor.visitMember(path, content);
                     content.transferTo(OutputStream.nullOutputStream());
@@ -190,8 +190,8 @@ final class Archives {
         }
     }
 
-    private static void checkNotLink(String path, boolean isLink) throws IOException {
-        if (isLink) {
+    private static void checkNotLink(String name, String path, boolean isLink) throws IOException {
+        if (isLink && PartNames.isData(name, path)) {
             throw new IOException("the member " + path + " is a link; extract the archive and import its directory");
         }
     }

@@ -26,7 +26,11 @@ final class ColumnAdvice {
 
     String adviseColumns() {
         List<Integer> identifiers = table.findColumns(name -> ColumnNames.findKind(name) != null).stream()
-                .filter(index -> !table.holdsCategories(index) && !table.hasOnly(index, FieldShapes::isAttributeValue))
+                .filter(index -> !table.hasOnly(
+                        index,
+                        cell -> FieldShapes.isDateOrFraction(cell)
+                                || (ColumnNames.isBareKind(table.getName(index))
+                                        && (FieldShapes.isWord(cell) || FieldShapes.parseBoolean(cell) != null))))
                 .sorted(Comparator.comparing(
                         index -> !OWNER_KINDS.contains(ColumnNames.findKind(table.getName(index)))))
                 .toList();

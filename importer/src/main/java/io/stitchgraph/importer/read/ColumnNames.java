@@ -3,6 +3,7 @@ package io.stitchgraph.importer.read;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -37,8 +38,15 @@ final class ColumnNames {
     /** A Neo4j id column, as in ":START_ID" and "owner:END_ID(Account)". */
     private static final Pattern NEO4J_ID = Pattern.compile("(?i)[^:]*:(START_ID|END_ID)(?:\\((.+)\\))?");
 
-    /** A well-known name of a column of ids, as a regular expression for text with word separators. */
-    static final String ID_NAME = "(?:" + KIND + "|node)(?:[ _-]?" + KEY_WORD + ")?";
+    /** Names such as "accountid", which are no ordinary words. Sets keep patterns off the path of each row. */
+    private static final Set<String> COMPOUND_NAMES = splitWords(
+                    "account acct card device address user customer email phone merchant node source target")
+            .flatMap(kind -> splitWords("id key number uuid hash token").map(kind::concat))
+            .collect(Collectors.toUnmodifiableSet());
+
+    private static final Set<String> SIMPLE_NAMES = splitWords("account card device address user customer email phone"
+                    + " node id username source src from sender target dst to receiver banned isbanned")
+            .collect(Collectors.toUnmodifiableSet());
 
     private static final Pattern ID_WORD = Pattern.compile("(?i)(" + KIND + "|" + KEY_WORD
             + "|(user|nick|host)?name|login|handle|(merchant|seller|client|member|wallet)(id)?|addr|code|g?uid)s?");
@@ -52,8 +60,10 @@ final class ColumnNames {
     private static final Pattern KNOWN = Pattern.compile(Stream.of(SOURCE, TARGET, IDENTIFIER, GENERIC_KEY, BANNED)
             .map(Pattern::pattern)
             .collect(Collectors.joining("|")));
-    private static final String WORD_SEPARATORS = " \t\n_-";
-    static final int MAX_NAME_LENGTH = 48;
+    /** A header may start with the marker of a comment. */
+    private static final String WORD_SEPARATORS = " \t\n_-#%";
+
+    private static final int MAX_NAME_LENGTH = 48;
 
     private ColumnNames() {}
 
@@ -124,13 +134,30 @@ final class ColumnNames {
         return !name.isEmpty() && KNOWN.matcher(name).matches();
     }
 
-    static boolean isIdWord(String field) {
-        return ID_WORD.matcher(field).matches();
+    /** Returns true for a name such as "account_id", "id", "merchantId" or "username". */
+    static boolean canNameNodes(String field) {
+        return isKeyName(field)
+                || (field.length() <= MAX_NAME_LENGTH
+                        && LAST_ID_WORD.matcher(field).matches());
     }
 
-    /** Returns true for a name such as "id", "merchantId" or "username", which says nothing about the kind of its ids. */
-    static boolean endsWithIdWord(String field) {
-        return field.length() <= MAX_NAME_LENGTH && LAST_ID_WORD.matcher(field).matches();
+    /** Returns true for a name such as "device", whose column may hold categories instead of ids. */
+    static boolean isBareKind(String field) {
+        return field.equalsIgnoreCase(findKind(field));
+    }
+
+    /** words is a result of {@link #joinWords}. */
+    static boolean isCommonName(String words) {
+        return SIMPLE_NAMES.contains(words) || isCompoundName(words);
+    }
+
+    /** words is a result of {@link #joinWords}. */
+    static boolean isCompoundName(String words) {
+        return COMPOUND_NAMES.contains(words);
+    }
+
+    private static Stream<String> splitWords(String text) {
+        return Stream.of(StringUtils.split(text));
     }
 
     static boolean isNeo4jId(String field) {
@@ -156,13 +183,12 @@ final class ColumnNames {
         if (name.length() > MAX_NAME_LENGTH) {
             return "";
         }
-        // This runs for each row of a table, and most keys have a digit near their start.
         StringBuilder letters = new StringBuilder();
         for (int index = 0; index < name.length(); index++) {
             char character = name.charAt(index);
             if (Character.isLetter(character)) {
                 letters.append(Character.toLowerCase(character));
-            } else if ((index == 0 ? "#:~ " : " _.-").indexOf(character) < 0) {
+            } else if ((index == 0 ? "#%:~ " : " _.-").indexOf(character) < 0) {
                 return "";
             }
         }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects a table's key columns. A wrong choice joins unrelated nodes, so it selects only columns that the options or
- * the header state, or the only two that can be keys. Values never select a column among several; they can only refute
- * a selection.
+ * the header state, or the only two that can be keys. Values never select a column among several. {@link ColumnRules} checks
+ * them afterwards.
  */
 final class ColumnSelector {
     private final TableSample table;
@@ -28,7 +28,7 @@ final class ColumnSelector {
         }
         List<KeyColumn> keys = options.links.isEmpty() ? selectPair() : selectLinks();
         for (KeyColumn key : keys) {
-            checkNotBanState(key, keys);
+            checkNotBanState(key.index());
         }
         checkNoUnreadBans(keys);
         if (options.type != null || (options.typeColumn == null && !options.links.isEmpty())) {
@@ -56,10 +56,6 @@ final class ColumnSelector {
             }
             return false;
         }
-        // Only the sample of a pipe is read before the first write.
-        for (Row row : table.rows()) {
-            RowMapper.checkPrefix(row, row.getField(nodeColumns.getFirst()), options);
-        }
         return true;
     }
 
@@ -76,44 +72,25 @@ final class ColumnSelector {
     }
 
     /** A column number applies to every file of the run, so only a name states that such a column holds keys. */
-    private void checkNotBanState(KeyColumn key, List<KeyColumn> keys) throws InputException {
-        int index = key.index();
+    private void checkNotBanState(int index) throws InputException {
         String name = table.getName(index);
-        if (!options.allowsFormattedNumbers
-                && options.getKeyColumns().stream().noneMatch(column -> ColumnNames.hasSameWords(name, column))
-                && (ColumnNames.isBannedName(name)
-                        || table.hasOnly(index, FieldShapes::isBoolean)
-                        || hasShortBooleans(key, keys))) {
+        if (ColumnNames.isBannedName(name)
+                && options.getKeyColumns().stream().noneMatch(column -> ColumnNames.hasSameWords(name, column))) {
             throw table.createError(table.describeColumn(index) + " holds booleans instead of keys; import a ban list"
-                    + " first, in a run of its own, with --bans, or pass --verbatim-keys if they are keys");
+                    + " first, in a run of its own, with --bans, or pass the column's name if they are keys");
         }
-    }
-
-    /** The letters t, f, y and n may be nodes beside other letters, and 0 and 1 beside other ids without a type. */
-    private boolean hasShortBooleans(KeyColumn key, List<KeyColumn> keys) {
-        if (!table.hasOnly(key.index(), cell -> RowMapper.parseBoolean(cell) != null)) {
-            return false;
-        }
-        Predicate<String> isOtherKey = table.hasOnly(key.index(), FieldShapes::isFlag)
-                ? cell -> key.prefix() == null && FieldShapes.isTypedKey(cell)
-                : cell -> cell.length() > 1 || FieldShapes.isNumber(cell);
-        return keys.stream().anyMatch(other -> table.hasOnly(other.index(), isOtherKey));
     }
 
     private ColumnMapping selectBanColumns() throws InputException {
-        int bannedIndex = findColumn("--banned-column", options.bannedColumn, ColumnNames::isBannedName);
+        int bannedIndex = "".equals(options.bannedColumn)
+                ? NONE
+                : findColumn("--banned-column", options.bannedColumn, ColumnNames::isBannedName);
         int nodeIndex = options.nodeColumn == null && table.width() == 1
                 ? 0
                 : findColumn("--node-column", options.nodeColumn, name -> ColumnNames.hasName(name, "node"));
         if (nodeIndex == NONE) {
             throw table.createError("the file does not state which column holds the nodes to ban; the columns are "
                     + table.describeColumns() + "; pass --node-column COLUMN");
-        }
-        for (int index = 0; bannedIndex == NONE && index < table.width(); index++) {
-            if (index != nodeIndex && table.hasOnly(index, cell -> RowMapper.parseBoolean(cell) != null)) {
-                throw table.createError(table.describeColumn(index) + " holds booleans, and may say which nodes are"
-                        + " banned; if it does, pass --banned-column " + (index + 1) + ", and otherwise remove it");
-            }
         }
         return new ColumnMapping(List.of(new KeyColumn(nodeIndex, options.nodePrefix, null)), bannedIndex);
     }
@@ -139,23 +116,6 @@ final class ColumnSelector {
         if (indexes.size() != 2 || indexes.contains(NONE) || isRepeated) {
             throw table.createError("the file does not state its key columns; " + describeRemedy());
         }
-        for (int side = 0; side < 2; side++) {
-            int index = indexes.get(side);
-            boolean isRequested = (side == 0 ? options.sourceColumn : options.targetColumn) != null;
-            if (!isRequested
-                    && !options.allowsFormattedNumbers
-                    && table.hasOnly(index, FieldShapes::isAttributeValue)) {
-                throw table.createError(table.describeColumn(index)
-                        + " holds dates, formatted numbers or booleans instead of keys; " + describeRemedy());
-            }
-            if (!isRequested
-                    && table.header() == null
-                    && table.hasOnly(index, FieldShapes::isUnixTime)
-                    && !table.hasOnly(indexes.get(1 - side), FieldShapes::isUnixTime)) {
-                throw table.createError(
-                        table.describeColumn(index) + " may hold Unix times instead of keys; " + describeRemedy());
-            }
-        }
         return List.of(
                 new KeyColumn(indexes.get(0), options.sourcePrefix, null),
                 new KeyColumn(indexes.get(1), options.targetPrefix, null));
@@ -178,17 +138,8 @@ final class ColumnSelector {
         if (!prefixed.isEmpty() && prefixed.containsAll(keyColumns)) {
             return prefixed;
         }
-        boolean areKeys = table.header() == null
-                || (keyColumns.containsAll(candidates) && candidates.stream().noneMatch(table::holdsCategories))
-                || hasTypedKeys(candidates);
-        if (candidates.size() != 2 || !areKeys) {
-            return List.of();
-        }
-        // In "a1,0" and "a2,1", the second column is a label. In "2,0" and "3,1", it may be the nodes 0 and 1.
-        boolean hasFlagColumn = table.header() == null
-                && table.hasOnly(1, FieldShapes::isFlag)
-                && !table.hasOnly(0, FieldShapes::isNumber);
-        return hasFlagColumn ? List.of() : candidates;
+        boolean areKeys = table.header() == null || keyColumns.containsAll(candidates) || hasTypedKeys(candidates);
+        return candidates.size() == 2 && areKeys ? candidates : List.of();
     }
 
     private boolean hasTypedKeys(List<Integer> indexes) {
@@ -233,8 +184,9 @@ final class ColumnSelector {
                     "several columns could be " + option + "; pass the number of one of " + table.describeColumns());
         }
         if (indexes.isEmpty() && column != null) {
-            throw table.createError(
-                    option + " '" + column + "' names no column; the columns are " + table.describeColumns());
+            throw table.createError(option + " '" + column + "' names no column; the columns are "
+                    + table.describeColumns()
+                    + (table.width() == 1 ? "; pass --delimiter CHAR if a character separates further ones" : ""));
         }
         return indexes.isEmpty() ? NONE : indexes.getFirst();
     }

@@ -11,7 +11,7 @@ record ExportVisitor(InputOptions options, RecordSink sink) implements Unpacker.
         InputText text = InputText.open(stream, options);
         var parser = new JsonLinesParser(options, text.isExport(), sink);
         if (parser.hasExportLine(text.sample())) {
-            sink.beginInput(name, isPart, "JSON Lines in the form of an export");
+            sink.beginInput(name, "JSON Lines in the form of an export");
             parser.parseInput(text, (_, _) -> {});
         }
     }

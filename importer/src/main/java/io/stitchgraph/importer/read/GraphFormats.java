@@ -67,9 +67,8 @@ final class GraphFormats {
         }
     }
 
-    /** Refuses the graph formats that have no signature and would split into columns. */
-    static void checkRows(TextDialect dialect, int typicalWidth, InputOptions options) throws InputException {
-        List<Row> rows = dialect.rows();
+    /** An adjacency matrix has no signature, but its first row and its first column have the same names. */
+    static void checkNotMatrix(List<Row> rows) throws InputException {
         Row first = rows.getFirst();
         List<String> rowNames =
                 rows.stream().skip(1).map(row -> row.getField(0)).toList();
@@ -80,17 +79,6 @@ final class GraphFormats {
                 && rowNames.subList(0, comparedCount).equals(columnNames.subList(0, comparedCount))
                 && rows.get(1).fields().stream().skip(1).allMatch(FieldShapes::isLiteral)) {
             throw createError(first.lineNumber(), "an adjacency matrix");
-        }
-        boolean hasVaryingWidths =
-                rows.stream().map(row -> row.fields().size()).distinct().count() > 1;
-        boolean canReportRows = dialect.delimiter() != RowReader.WHITESPACE && typicalWidth == 2;
-        if (options.getKeyColumns().isEmpty()
-                && !options.isBanList
-                && hasVaryingWidths
-                && !canReportRows
-                && rows.stream().anyMatch(row -> row.getWidth() > 2)
-                && (dialect.delimiter() == RowReader.WHITESPACE || !FieldShapes.isWord(first.getField(0)))) {
-            throw createError(first.lineNumber(), "an adjacency list, or other rows with varying numbers of fields");
         }
     }
 

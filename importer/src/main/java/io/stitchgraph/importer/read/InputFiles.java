@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.CloseShieldInputStream;
@@ -34,11 +36,17 @@ public final class InputFiles implements Closeable {
             String name, @Nullable Path path, @Nullable Pipe pipe, boolean isPart) {}
 
     private final List<Source> sources = new ArrayList<>();
+    private final List<String> skippedNames = new ArrayList<>();
 
     public void addArguments(List<String> arguments) throws IOException {
         var markers = new CommitMarkers();
+        Set<String> partDirectories = arguments.stream()
+                .filter(PartNames::isPart)
+                .map(PartNames::getDirectory)
+                .collect(Collectors.toSet());
         for (String argument : arguments) {
             Path path = Path.of(argument);
+            String directory = PartNames.getDirectory(argument);
             if (Files.isRegularFile(path)) {
                 markers.addFile(argument, () -> Files.newInputStream(path));
             }
@@ -46,6 +54,9 @@ public final class InputFiles implements Closeable {
                 sources.add(new Source("(standard input)", null, new Pipe(System.in), false));
             } else if (!Files.exists(path)) {
                 throw new NoSuchFileException(argument);
+            } else if (partDirectories.contains(directory)
+                    && !PartNames.isData(argument, PartNames.getBaseName(argument))) {
+                skipFile(argument); // A wildcard has brought it along beside the parts.
             } else if (Files.isDirectory(path)) {
                 addDirectory(path, markers);
             } else if (!Files.isRegularFile(path)) {
@@ -76,6 +87,9 @@ public final class InputFiles implements Closeable {
 
     /** Adds the bytes that it has read to readBytes. Different sources may be visited on different threads. */
     void visitSource(int index, Unpacker.Visitor visitor, AtomicLong readBytes) throws IOException {
+        if (index == 0) {
+            skippedNames.forEach(visitor::skipFile);
+        }
         Source source = sources.get(index);
         try (var stream = new MeteredStream(
                 source.pipe() != null
@@ -177,7 +191,15 @@ public final class InputFiles implements Closeable {
             if (PartNames.isData(
                     directory.toString(), directory.relativize(path).toString())) {
                 sources.add(new Source(path.toString(), path, null, true));
+            } else {
+                skipFile(path.toString());
             }
+        }
+    }
+
+    private void skipFile(String name) {
+        if (!PartNames.isMetadata(name)) {
+            skippedNames.add(name);
         }
     }
 

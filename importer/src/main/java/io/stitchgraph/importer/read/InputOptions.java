@@ -52,10 +52,23 @@ public final class InputOptions {
     @Option(
             names = "--backslash-escapes",
             negatable = true,
-            description = "Whether a backslash escapes a quote inside a quoted field. Default: if the first lines are"
-                    + " invalid otherwise.")
+            description =
+                    "Whether a backslash escapes a quote, a delimiter or a line end. Default: only a quote, in a row"
+                            + " that is invalid otherwise.")
     @Nullable
     Boolean hasBackslashEscapes;
+
+    @Option(
+            names = "--quote",
+            paramLabel = "CHAR",
+            description = "The character around quoted fields, or '' for none. Default: \".")
+    String quote = "\"";
+
+    @Option(
+            names = "--ragged-rows",
+            description =
+                    "Accept rows that omit their last fields, end with extra delimiters, or fill unnamed columns.")
+    boolean allowsRaggedRows;
 
     @Option(names = "--encoding", paramLabel = "NAME", description = "The character encoding. Default: UTF-8.")
     Charset encoding = StandardCharsets.UTF_8;
@@ -72,13 +85,13 @@ public final class InputOptions {
             names = "--comments",
             negatable = true,
             description = "Whether a line that starts with '#' is always a comment, or never."
-                    + " Default: it is one unless it could be a row, which is reported.")
+                    + " Default: only above the header or the first row.")
     @Nullable
     Boolean hasComments;
 
     @Option(
             names = "--multi-line-fields",
-            description = "Accept a quoted field with line breaks even if its lines look like rows.")
+            description = "Accept a quoted field with line breaks even if its lines could be rows.")
     boolean allowsMultiLineFields;
 
     @Option(names = "--skip-lines", paramLabel = "N", description = "Ignore the first N lines of each file.")
@@ -146,13 +159,12 @@ public final class InputOptions {
     @Option(
             names = "--banned-column",
             paramLabel = "COLUMN",
-            description = "With --bans, a column in which true bans and false unbans. Default: one named banned.")
+            description = "With --bans, a column in which true bans and false unbans, or '' for none."
+                    + " Default: one named banned.")
     @Nullable
     String bannedColumn;
 
-    @Option(
-            names = "--oldest-first",
-            description = "State that the ban lists are read from the oldest to the newest, whatever their names.")
+    @Option(names = "--oldest-first", description = "State that the ban lists are read from the oldest to the newest.")
     boolean isOldestFirst;
 
     @Option(
@@ -172,8 +184,8 @@ public final class InputOptions {
 
     @Option(
             names = {"--verbatim-keys", "--allow-formatted-numbers"},
-            description = "Accept keys like 4.1E+15, 216.0 and 1,001, and keys with padding, as they are.")
-    boolean allowsFormattedNumbers;
+            description = "Accept keys that look altered or misread, like 4.1E+15, 216.0 or [7], as they are.")
+    boolean hasVerbatimKeys;
 
     private @Nullable KeyValidator validator;
 
@@ -246,8 +258,11 @@ public final class InputOptions {
                 .toList();
     }
 
-    List<String> getValueColumns() {
-        return Stream.of(typeColumn, bannedColumn).filter(Objects::nonNull).toList();
+    /** Returns the columns that the options select by name. */
+    List<String> getColumnNames() {
+        return Stream.concat(getKeyColumns().stream(), Stream.of(typeColumn, bannedColumn))
+                .filter(column -> column != null && !column.isEmpty() && !isColumnNumber(column))
+                .toList();
     }
 
     boolean hasEdgeOptions() {
@@ -264,6 +279,9 @@ public final class InputOptions {
         }
         if (delimiter != null && format != null && format != Format.CSV) {
             return "--delimiter needs --format csv";
+        }
+        if (quote.length() > 1) {
+            return "--quote " + quote + " must be one character, or ''";
         }
         if (skippedLineCount != null && skippedLineCount < 0) {
             return "--skip-lines " + skippedLineCount + " must not be negative";

@@ -7,8 +7,10 @@ import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,14 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over all inputs. It determines each input's format and columns from its start, and throws unless they are
- * unambiguous. The first pass does only that, so no input is written before the last one is accepted.
+ * unambiguous. The first pass does only that, the second checks every row, and the third passes the edges on.
  */
 public final class InputReader implements Unpacker.Visitor {
     /** Checked inputs, whose sources can be read in any order. headerFiles has the one that precedes each source. */
     public record Plan(
             InputFiles files, InputOptions options, List<@Nullable HeaderFile> headerFiles, IdSpaces idSpaces) {
         public void readSource(int index, RecordSink sink, AtomicLong readBytes) throws IOException {
-            visitSource(index, new InputReader(options, sink, idSpaces.createSibling()), readBytes);
+            visitSource(index, new InputReader(options, sink, idSpaces), readBytes);
         }
 
         /**
@@ -102,13 +104,19 @@ public final class InputReader implements Unpacker.Visitor {
     private final @Nullable RecordSink sink;
 
     private @Nullable HeaderFile headerFile;
+    /** The names in the options that no input has had so far. A part of JSON Lines may omit a field that is always null. */
+    private final Set<String> unseenNames;
+
+    private @Nullable String firstSparseInput;
     private boolean hasReadHeaderlessTable;
     private List<Integer> lastKeyIndexes = List.of();
     private boolean hasReadContent;
+    private boolean isStream;
 
     private InputReader(InputOptions options, @Nullable RecordSink sink, IdSpaces idSpaces) {
         this.options = options;
         this.idSpaces = idSpaces;
+        this.unseenNames = new LinkedHashSet<>(options.getColumnNames());
         this.sink = sink;
     }
 
@@ -120,7 +128,13 @@ public final class InputReader implements Unpacker.Visitor {
             files.visitSource(index, reader, new AtomicLong());
         }
         if (!reader.hasReadContent) {
-            throw new IOException("the input has only empty files and metadata");
+            throw new IOException("the input has only empty files, metadata and files with hidden names");
+        }
+        if (reader.firstSparseInput != null && !reader.unseenNames.isEmpty()) {
+            throw new InputFailure(
+                    reader.firstSparseInput,
+                    "no line of the input has a value in the field '"
+                            + reader.unseenNames.iterator().next() + "'; correct or omit the option that names it");
         }
         reader.relations.checkInputs(options);
         return new Plan(files, options, headerFiles, reader.idSpaces);
@@ -131,16 +145,23 @@ public final class InputReader implements Unpacker.Visitor {
         files.visitInputs(new InputReader(options, sink, new IdSpaces(options)));
     }
 
+    /** The same for inputs whose rows are not checked and may never end. The rules for columns apply to their top rows too. */
+    public static void readStreams(InputFiles files, InputOptions options, RecordSink sink) throws IOException {
+        var reader = new InputReader(options, sink, new IdSpaces(options));
+        reader.isStream = true;
+        files.visitInputs(reader);
+    }
+
     @Override
     public void visitText(String name, InputStream stream, boolean isPart) throws IOException {
         InputText text = InputText.open(stream, options);
         if (text.isExport()) {
             relations.addExport(name, isPart);
-            readRecords(name, text, isPart, (_, _) -> {});
+            readRecords(name, text, (_, _) -> {});
         } else if (text.isEmpty()) {
             hasReadContent |= !isPart;
             if (sink != null && !isPart) {
-                sink.beginInput(name, false, "no content");
+                sink.beginInput(name, "no content");
                 sink.rejectRow(text.lineOffset() + 1, "the file is empty");
             }
         } else if (options.format == InputOptions.Format.JSONL
@@ -155,6 +176,14 @@ public final class InputReader implements Unpacker.Visitor {
     @Override
     public void visitParquet(String name, Path file, boolean isPart) throws IOException {
         readTable(name, new ParquetTable(file, options), isPart);
+    }
+
+    @Override
+    public void skipFile(String name) {
+        if (sink != null) {
+            sink.printMessage(
+                    name + ": skipped, because its name is not that of a data file; pass it alone if it is one");
+        }
     }
 
     private void readTextTable(String name, InputText text, boolean isPart) throws IOException {
@@ -183,9 +212,16 @@ public final class InputReader implements Unpacker.Visitor {
 
     private void readJsonLines(String name, InputText text, boolean isPart) throws IOException {
         JsonTable table = new JsonTable(text, options);
-        if (table.getSample().width() == 0) {
+        if (!table.hasObject() || text.sample().startsWith("{\n")) {
             throw new InputException(
-                    text.lineOffset() + 1, "expected one JSON object a line, but found none in the first lines");
+                    text.lineOffset() + 1,
+                    "expected one JSON object a line; convert indented JSON with jq -c, or remove the file if it only describes the others");
+        }
+        if (sink == null) {
+            table.searchFields(unseenNames);
+            if (firstSparseInput == null && table.lacksNamedField()) {
+                firstSparseInput = name + ":" + (text.lineOffset() + 1);
+            }
         }
         if (!options.readsExports()) {
             checkNotExport(text, table.getSample());
@@ -196,15 +232,15 @@ public final class InputReader implements Unpacker.Visitor {
         }
         checkNotComponentExport(table.getSample());
         relations.addTable(name, isPart, table.getSample());
-        readRecords(name, text, isPart, checkJsonKeyFields(table));
+        readRecords(name, text, checkJsonKeyFields(table));
     }
 
-    private void readRecords(String name, InputText text, boolean isPart, JsonLinesParser.EdgeLineCheck edgeCheck)
-            throws IOException {
+    private void readRecords(String name, InputText text, JsonLinesParser.EdgeLineCheck edgeCheck) throws IOException {
         hasReadContent = true;
         if (sink != null) {
-            sink.beginInput(name, isPart, JsonTable.FORMAT_NAME);
+            sink.beginInput(name, JsonTable.FORMAT_NAME);
             new JsonLinesParser(options, text.isExport(), sink).parseInput(text, edgeCheck);
+            sink.endInput();
         }
     }
 
@@ -229,7 +265,7 @@ public final class InputReader implements Unpacker.Visitor {
         }
     }
 
-    /** Checks the kinds of ids in the sample, and returns the same check for every line with an edge. */
+    /** Returns the check of the kinds of ids for every line with an edge. */
     private JsonLinesParser.EdgeLineCheck checkJsonKeyFields(JsonTable table) throws InputException {
         TableSample sample = table.getSample();
         List<Integer> sources = sample.findColumns(
@@ -248,7 +284,7 @@ public final class InputReader implements Unpacker.Visitor {
             var mapping = new ColumnMapping(keys, ColumnMapping.NONE);
             IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, mapping);
             if (!idCheck.isEmpty()) {
-                return (lineNumber, line) -> idCheck.checkRow(table.parseRow(lineNumber, line, mapping), lineNumber);
+                return (lineNumber, line) -> idCheck.checkRow(table.parseRow(lineNumber, line, mapping));
             }
         }
         return (_, _) -> {};
@@ -273,9 +309,17 @@ public final class InputReader implements Unpacker.Visitor {
         table.checkMapping(mapping);
         IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, mapping);
         hasReadContent = true;
+        if (isStream) {
+            var topRules = new ColumnRules(sample, mapping, options);
+            sample.rows().forEach(topRules::addRow);
+            topRules.checkColumns();
+        }
         if (sink != null) {
-            sink.beginInput(name, isPart, table.describeFormat() + "; " + mapping.describeMapping(sample));
-            table.readRows(new RowMapper(mapping, idCheck, options, sink));
+            sink.beginInput(name, table.describeFormat() + "; " + mapping.describeMapping(sample));
+            var mapper = new RowMapper(sample, mapping, idCheck, options, sink);
+            table.readRows(mapper);
+            mapper.checkColumns();
+            sink.endInput();
         }
     }
 }

@@ -9,11 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * JSON Lines as a table, whose columns are the top-level fields of the first lines. A null, a NaN and an absent field
- * are empty cells.
+ * JSON Lines as a table, whose columns are the top-level fields of the first lines, and those that the options name. A
+ * null, a NaN and an absent field are empty cells.
  */
 final class JsonTable implements Table {
     static final String FORMAT_NAME = "JSON Lines";
@@ -22,6 +23,11 @@ final class JsonTable implements Table {
     private final Map<String, Integer> indexesByName = new HashMap<>();
     private final List<String> names = new ArrayList<>();
     private final TableSample sample;
+
+    /** The fields that an option names and that the first lines lack. */
+    private final List<String> absentNames = new ArrayList<>();
+
+    private final boolean hasObject;
 
     JsonTable(InputText text, InputOptions options) throws IOException {
         this.text = text;
@@ -37,12 +43,49 @@ final class JsonTable implements Table {
                 // Reading the whole input reports the line.
             }
         }
-        sample = new TableSample(new Row(text.lineOffset() + 1, names), rows, names.size(), options::isMissing);
+        hasObject = !rows.isEmpty();
+        // The options for edges are not meant for a file of ban changes.
+        boolean hasBanChanges = !options.isBanList && indexesByName.keySet().containsAll(List.of("node", "banned"));
+        for (String name : hasBanChanges ? List.<String>of() : options.getColumnNames()) {
+            if (names.stream().noneMatch(other -> ColumnNames.hasSameWords(other, name))) {
+                absentNames.add(name);
+                indexesByName.put(name.toLowerCase(Locale.ROOT), names.size());
+                names.add(name);
+            }
+        }
+        sample = new TableSample(
+                new Row(text.lineOffset() + 1, List.copyOf(names)), rows, names.size(), options::isMissing);
     }
 
     @Override
     public TableSample getSample() {
         return sample;
+    }
+
+    boolean hasObject() {
+        return hasObject;
+    }
+
+    /** Consumes lines until it has seen all of searchedNames, and removes those that it has seen. */
+    void searchFields(Set<String> searchedNames) throws IOException {
+        searchedNames.removeIf(name ->
+                !absentNames.contains(name) && names.stream().anyMatch(other -> ColumnNames.hasSameWords(other, name)));
+        for (String line;
+                !absentNames.isEmpty()
+                        && !searchedNames.isEmpty()
+                        && (line = text.reader().readLine()) != null; ) {
+            try {
+                Row row = parseRow(0, line, null);
+                searchedNames.removeIf(name -> absentNames.contains(name)
+                        && !row.getField(names.indexOf(name)).isEmpty());
+            } catch (InputException _) {
+                // Reading the whole input reports the line.
+            }
+        }
+    }
+
+    boolean lacksNamedField() {
+        return !absentNames.isEmpty();
     }
 
     @Override
@@ -85,6 +128,7 @@ final class JsonTable implements Table {
                     names.add(name);
                 }
                 fieldNames.add(name);
+
                 Integer index = indexesByName.get(key);
                 JsonToken token = json.nextToken();
                 if (index != null && token != JsonToken.VALUE_NULL && !json.isNaN()) {
@@ -119,7 +163,7 @@ final class JsonTable implements Table {
         return row;
     }
 
-    /** An absent field is a missing value only if the line has the fields of the sample otherwise. */
+    /** An absent field is a missing value only if the line has another key field, and none that is spelled like it. */
     private void checkFieldNames(Row row, List<String> fieldNames, ColumnMapping mapping) throws InputException {
         if (mapping.isBanList()
                 && mapping.valueIndex() == ColumnMapping.NONE

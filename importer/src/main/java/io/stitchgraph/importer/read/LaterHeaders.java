@@ -1,292 +1,176 @@
 package io.stitchgraph.importer.read;
 
-import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.importer.read.ColumnMapping.KeyColumn;
+import io.stitchgraph.importer.read.RowReader.TextRow;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes the headers of concatenated files among the data rows of a text table. */
+/**
+ * Recognizes the headers of concatenated files among the rows of a text table. The rows below another header have other
+ * columns, so it refuses the file. A key may equal a column's name, so one name makes no header. One thread owns it.
+ */
 final class LaterHeaders {
-    /** The end of an id that no name continues: an email address, a hexadecimal number or two digits. */
-    private static final Pattern ID_END =
-            Pattern.compile("(?i)(@[^@]+\\.\\p{L}{2,}|(^|:)(?=[a-f-]*[0-9])[0-9a-f-]+|[0-9]{2})$");
-
-    private static final Pattern HEXADECIMAL_ID = Pattern.compile("(?i)([^:]*:)?[0-9a-f-]+");
-
     /** A name of up to this length, such as id or user, also ends real keys. */
     private static final int MAX_SHORT_NAME_LENGTH = 4;
 
-    private static final Pattern NUMBER_AND_NAME = Pattern.compile("[0-9]+\"?\\p{L}[\\p{L}_ -]{3,}\"?");
+    private final TableSample table;
+    private final ColumnMapping mapping;
+    private final InputOptions options;
 
-    private final TableSample sample;
-    private final List<KeyColumn> keys;
-    private final List<ColumnProfile> columns;
-    private final Set<String> keyNames;
-    private final boolean hasVerbatimKeys;
-    /** True if a prefix or a name states that a key column has one kind of ids, and the sample shows their shape. */
-    private final boolean expectsCodes;
-    /** Finds the table's own name or a well-known one at the end of a cell. Null unless the table is a list of keys. */
-    private final @Nullable Pattern trailingName;
-    /** The sampled keys of the first column that have a number, with their numbers masked. */
-    private final Set<String> numberedForms;
+    /** The result of {@link ColumnNames#joinWords} for each name of the header. */
+    private final List<String> names;
 
-    LaterHeaders(TableSample sample, ColumnMapping mapping, List<ColumnProfile> columns, InputOptions options) {
-        this.sample = sample;
-        this.keys = mapping.keys();
-        this.columns = columns;
-        this.hasVerbatimKeys = options.allowsFormattedNumbers;
-        this.keyNames = keys.stream()
-                .map(key -> ColumnNames.joinWords(sample.getName(key.index())))
-                .filter(name -> !name.isEmpty())
-                .collect(Collectors.toSet());
-        String ownName = sample.header() == null ? "" : Pattern.quote(sample.getName(0)) + "|";
-        this.trailingName = sample.width() > 1 || options.allowsFormattedNumbers
-                ? null
-                : Pattern.compile("(?i)\"?(" + ownName + ColumnNames.ID_NAME + ")\"?$");
-        this.numberedForms = sample.getValues(0).stream()
-                .filter(PartNames.NUMBER.asPredicate())
-                .map(PartNames::maskNumbers)
-                .collect(Collectors.toSet());
-        this.expectsCodes = options.hasHeader == null
-                && keys.stream()
-                        .anyMatch(key -> columns.get(key.index()).isUniform()
-                                && (key.prefix() != null || ColumnNames.findKind(sample.getName(key.index())) != null));
+    private long idRowCount;
+    private long wordRowCount;
+    private @Nullable Row firstWordRow;
+
+    LaterHeaders(TableSample table, ColumnMapping mapping, InputOptions options) {
+        this.table = table;
+        this.mapping = mapping;
+        this.options = options;
+        this.names = joinWords(table.getNames().stream().limit(table.width()).toList());
     }
 
-    /** Returns true for a repeat of the header. Throws at another header, since the rows below it have other columns. */
-    boolean isRepeatedHeader(Row row) throws InputException {
-        if (sample.header() != null && row.fields().equals(sample.getNames())) {
+    /** Returns true for a repeat of the header, and throws at another header. */
+    boolean isRepeatedHeader(TextRow textRow) throws InputException {
+        Row row = textRow.row();
+        if (row.fields().equals(table.getNames())) {
             return true;
         }
-        // After a file without a final line end, the next header continues a data row.
-        boolean canBeHeader = row.getWidth() > sample.width() || !hasDataKey(row);
-        if (canBeHeader && sample.header() != null && hasAllNames(row)) {
+        // After a file without a last line end, the next header continues a row or a comment.
+        if (table.width() == 1 && !options.hasVerbatimKeys && endsWithHeader(row.getField(0))) {
+            throw createError(row, "pass each file as an argument of its own, or --verbatim-keys if it is a key");
+        }
+        if (!textRow.isMarked() && row.getWidth() <= table.width() && countIdRow(row)) {
+            return false;
+        }
+        int start = textRow.isMarked()
+                        && row.getWidth() > table.width()
+                        && row.getField(0).length() == 1
+                ? 1
+                : 0;
+        List<String> cells = joinWords(row.fields().subList(start, row.getWidth()));
+        if (cells.equals(names)) {
             return true;
         }
-        if (row.getWidth() > sample.width() && endsWithSameHeader(row)) {
-            return false; // It is a bad row, and the later rows have the same columns.
+        if (textRow.isMarked()) {
+            if (cells.size() >= table.width() && endsWithNames(cells, cells.size() - table.width())) {
+                throw createError(row, "split the file before this line, or pass --comments if it is a comment");
+            }
+        } else if (cells.size() > table.width() && endsWithNames(cells, table.width() - 1)) {
+            throw createError(row, "pass each file as an argument of its own");
+        } else if (row.fields().stream().noneMatch(FieldShapes::isLiteral)) {
+            checkNames(row, cells);
+            countWordRow(row);
         }
-        boolean hasNames = canBeHeader && (hasKeyNames(row) || hasKnownNames(row));
-        if ((hasNames && !hasOneNameAmongValues(row)) || endsWithHeader(row)) {
-            throw createHeaderError(row);
-        }
-        if (hasNames && !hasVerbatimKeys) {
+        return false;
+    }
+
+    /** Follows the last row. Throws if a table of edges between ids has a row of only words, such as units or names. */
+    void checkWordRows() throws InputException {
+        if (firstWordRow != null && idRowCount >= wordRowCount && options.hasHeader == null) {
             throw new InputException(
-                    row.lineNumber(),
-                    "cannot tell whether " + row.fields() + " is data or another header; split the file before this"
-                            + " line, or pass --verbatim-keys if it is data");
-        }
-        if (row.getWidth() == 1 && continuesWithName(row.getField(0))) {
-            throw new InputException(
-                    row.lineNumber(),
-                    "the key '" + row.getField(0) + "' ends with another header, as if a line end were missing between"
-                            + " two files; pass each file as an argument, or --verbatim-keys if it is the real key");
-        }
-        if (canBeHeader && expectsCodes && lacksCodes(row)) {
-            throw new InputException(
-                    row.lineNumber(),
-                    "cannot tell whether " + row.fields() + " is data or another header; split the file before this"
-                            + " line, or pass " + (sample.header() == null ? "--no-header" : "--header")
+                    firstWordRow.lineNumber(),
+                    "cannot tell whether " + firstWordRow.fields() + " is data or another header; remove the line or"
+                            + " split the file there, or pass " + (names.isEmpty() ? "--no-header" : "--header")
                             + " if it is data");
         }
-        return false;
     }
 
-    /** Throws if header, from a comment between row and the row before it, gives row other key columns. */
-    void checkCommentedHeader(Row header, Row row) throws InputException {
-        boolean describesRow = header.getWidth() == row.getWidth()
-                && (sample.header() != null || header.lineNumber() == row.lineNumber() - 1);
-        boolean hasSameKinds = keys.stream()
-                .allMatch(key -> Objects.equals(
-                        ColumnNames.findKind(header.getField(key.index())),
-                        ColumnNames.findKind(sample.getName(key.index()))));
-        // Keys with a type state their kinds themselves.
-        boolean hasTypedKeys =
-                sample.width() == row.getWidth() && row.fields().stream().allMatch(FieldShapes::isTypedKey);
-        if (describesRow && !hasSameKinds && !hasTypedKeys) {
-            throw createHeaderError(header);
-        }
+    private static List<String> joinWords(List<String> cells) {
+        return cells.stream().map(ColumnNames::joinWords).toList();
     }
 
-    /** Throws if comment lacks its line end, and continues with a header that has the table's names in another order. */
-    void checkCommentEnd(Row comment) throws InputException {
-        int start = comment.fields().size() - sample.width();
-        if (sample.header() == null || start < 0) {
-            return;
-        }
-        List<String> names = sample.getNames();
-        String text = StringUtils.stripStart(comment.getField(start), "#% ");
-        List<String> laterNames =
-                comment.fields().subList(start + 1, comment.fields().size());
-        for (String name : names) {
-            boolean isJoined = text.endsWith(name) && !text.equals(name) && !text.endsWith(" " + name);
-            List<String> header =
-                    Stream.concat(Stream.of(name), laterNames.stream()).toList();
-            if (isJoined && header.containsAll(names) && !header.equals(names)) {
-                throw createHeaderError(new Row(comment.lineNumber(), header));
-            }
-        }
-    }
-
-    private static InputException createHeaderError(Row header) {
+    private static InputException createError(Row row, String advice) {
         return new InputException(
-                header.lineNumber(),
-                "expected data but found another header, " + header.fields() + "; split the file before this line");
+                row.lineNumber(), "expected data but found another header, " + row.fields() + "; " + advice);
     }
 
-    /** Returns true if the last cell of a row continues with the first name of the table's own header. */
-    private boolean endsWithSameHeader(Row row) {
-        int start = sample.width() - 1;
-        return sample.header() != null
-                && row.getWidth() == start + sample.width()
-                && row.getField(start).endsWith(sample.getName(0))
-                && IntStream.range(1, sample.width())
-                        .allMatch(index -> row.getField(start + index).equals(sample.getName(index)));
-    }
-
-    /** Returns true if the last cell of a row continues with the first name of a header. */
-    private boolean endsWithHeader(Row row) {
-        if (row.getWidth() <= sample.width()) {
-            return false;
-        }
-        String joined = StringUtils.right(row.getField(sample.width() - 1), ColumnNames.MAX_NAME_LENGTH);
-        List<String> names = row.fields().subList(sample.width(), row.getWidth());
-        boolean endsWithName =
-                IntStream.range(0, joined.length()).mapToObj(joined::substring).anyMatch(this::isName);
-        return names.stream().noneMatch(LaterHeaders::isLiteral)
-                && (names.stream().filter(this::isName).count() + (endsWithName ? 1 : 0) >= 2
-                        || (keys.size() == 1 && keyNames.stream().anyMatch(ColumnNames.joinWords(joined)::endsWith)));
-    }
-
-    /** Returns true if the cell of a table of one column is an id that continues with a header. */
-    private boolean continuesWithName(String cell) {
-        if (trailingName == null || cell.length() > KeyValidator.MAX_KEY_BYTES) {
-            return false; // A longer key is a bad row.
-        }
-        Matcher name = trailingName.matcher(cell);
-        return (name.find() && isJoinedName(cell.substring(0, name.start()), name.group()))
-                || (columns.getFirst().hasUniformShapeOf("0")
-                        && NUMBER_AND_NAME.matcher(cell).matches());
-    }
-
-    /** Returns true if name, or the other keys of the sample, show that id followed by name is not one key. */
-    private boolean isJoinedName(String id, String name) {
-        if (numberedForms.contains(PartNames.maskNumbers(id))) {
-            return true;
-        }
-        if (!ID_END.matcher(id).find()) {
-            return false;
-        }
-        String cell = id + name;
-        boolean isLongName = name.length() > MAX_SHORT_NAME_LENGTH;
-        if (id.contains("@")) {
-            String topLevelDomain = "." + StringUtils.substringAfterLast(id, '.');
-            return isLongName || sample.getValues(0).stream().anyMatch(key -> key.endsWith(topLevelDomain));
-        }
-        if (isLongName && StringUtils.containsAny(name, "_- ")) {
-            return true;
-        }
-        String type = id.substring(0, id.indexOf(':') + 1);
-        List<String> otherKeys = sample.getValues(0).stream()
-                .filter(key -> key.startsWith(type) && !key.endsWith(name))
-                .toList();
-        return !otherKeys.isEmpty()
-                && otherKeys.stream().allMatch(HEXADECIMAL_ID.asMatchPredicate())
-                && HEXADECIMAL_ID.matcher(id).matches()
-                && !HEXADECIMAL_ID.matcher(cell).matches();
-    }
-
-    private boolean isName(String field) {
-        return keyNames.contains(ColumnNames.joinWords(field)) || ColumnNames.isKnownName(field);
-    }
-
-    private boolean hasAllNames(Row row) {
-        return IntStream.range(0, Math.max(sample.width(), row.getWidth()))
-                .allMatch(index -> ColumnNames.hasSameWords(row.getField(index), sample.getName(index)));
-    }
-
-    private boolean hasDataKey(Row row) {
-        for (KeyColumn key : keys) {
+    /** Returns true if a key shows that row is no header. */
+    private boolean countIdRow(Row row) {
+        int literalCount = 0;
+        int idCount = 0;
+        for (KeyColumn key : mapping.keys()) {
             String cell = row.getField(key.index());
-            if (isLiteral(cell) || columns.get(key.index()).hasUniformShapeOf(cell)) {
-                return true;
-            }
+            boolean isLiteral = FieldShapes.isLiteral(cell);
+            literalCount += isLiteral ? 1 : 0;
+            idCount += isLiteral || FieldShapes.hasDigit(cell) ? 1 : 0;
         }
-        return false;
+        idRowCount += literalCount > 0 && idCount > 1 ? 1 : 0;
+        return literalCount > 0;
     }
 
-    /** Returns true if the name of a key column is in a key column, or two of those names are anywhere. */
-    private boolean hasKeyNames(Row row) {
-        return keys.stream().anyMatch(key -> keyNames.contains(ColumnNames.joinWords(row.getField(key.index()))))
-                || row.fields().stream()
-                                .map(ColumnNames::joinWords)
-                                .filter(keyNames::contains)
-                                .distinct()
-                                .count()
-                        >= Math.min(2, keys.size());
-    }
-
-    /** Where the keys are words, one of the header's names can be a value, such as the role "user" or the merchant "Target". */
-    private boolean hasOneNameAmongValues(Row row) {
-        long nameCount = row.fields().stream()
-                .filter(cell -> sample.getNames().stream().anyMatch(name -> ColumnNames.hasSameWords(cell, name)))
-                .count();
-        return row.getWidth() > 1
-                && row.getWidth() <= sample.width()
-                && nameCount == 1
-                && !(keys.size() > 1 && hasKnownNames(row))
-                && keys.stream().allMatch(key -> followsMostlyWords(row, key.index()));
-    }
-
-    /** If row is a header, the sampled rows below it have other columns. */
-    private boolean followsMostlyWords(Row row, int index) {
-        List<String> values = sample.rows().stream()
-                .filter(other -> other.lineNumber() < row.lineNumber())
-                .map(other -> other.getField(index))
-                .toList();
-        return 2 * values.stream().filter(FieldShapes::isWord).count() > values.size();
-    }
-
-    private boolean hasKnownNames(Row row) {
-        Row header = sample.header();
-        return keys.stream()
+    private void countWordRow(Row row) {
+        List<String> keys = mapping.keys().stream()
                 .map(key -> row.getField(key.index()))
-                .allMatch(cell -> !cell.isEmpty()
-                        && (ColumnNames.isKnownName(cell)
-                                || (header != null && header.fields().contains(cell))));
+                .filter(cell -> !options.isMissing(cell))
+                .toList();
+        if (keys.size() > 1
+                && keys.size() == mapping.keys().size()
+                && keys.stream().anyMatch(FieldShapes::isWord)) {
+            firstWordRow = wordRowCount++ == 0 ? row : firstWordRow;
+        }
     }
 
-    /** Returns true if row has names in the columns of codes. One column may mix user names such as bob7 and ann. */
-    private boolean lacksCodes(Row row) {
-        if (row.fields().stream().anyMatch(LaterHeaders::isLiteral)
-                || keys.stream().anyMatch(key -> sample.isMissing().test(row.getField(key.index())))) {
+    /** Returns true for "5002card_id" or "b@example.comemail". A word such as "jimuser" may be a key. */
+    private boolean endsWithHeader(String cell) {
+        if (cell.isEmpty() || !Character.isLetter(cell.charAt(cell.length() - 1))) {
             return false;
         }
-        long nameCount = IntStream.range(0, sample.width())
-                .filter(index -> columns.get(index).isUniform()
-                        && !sample.isMissing().test(row.getField(index))
-                        && FieldShapes.canBeName(row.getField(index))
-                        && !columns.get(index).hasUniformShapeOf(row.getField(index)))
-                .count();
-        return nameCount >= 2
-                || (nameCount == 1 && sample.width() == 1 && columns.getFirst().hasUniformShapeOf("0"));
+        String name = table.getName(0);
+        int idLength = cell.length() - name.length();
+        if (name.isEmpty() || idLength < 1 || !cell.endsWith(name)) {
+            String rest = StringUtils.stripStart(cell, "0123456789");
+            return rest.length() < cell.length() && ColumnNames.isCompoundName(ColumnNames.joinWords(rest));
+        }
+        String id = cell.substring(0, idLength);
+        return FieldShapes.isInteger(id)
+                || ColumnNames.isCompoundName(names.getFirst())
+                || (name.length() > MAX_SHORT_NAME_LENGTH
+                        && FieldShapes.isLiteral(id)
+                        && Character.isLetterOrDigit(id.charAt(idLength - 1)));
     }
 
-    /** A quick test that passes most keys and no column name. */
-    private static boolean isLiteral(String cell) {
-        return !cell.isEmpty()
-                && (Character.isDigit(cell.charAt(0))
-                        || cell.indexOf('@') > 0
-                        || (cell.indexOf(':') > 0
-                                && (Character.isDigit(cell.charAt(cell.length() - 1))
-                                        || FieldShapes.isTypedKey(cell))));
+    /** Returns true if the cells from start are a header, whose first name may continue other text. */
+    private boolean endsWithNames(List<String> cells, int start) {
+        List<String> tail = cells.subList(start, cells.size());
+        return tail.stream().skip(1).noneMatch(FieldShapes::isLiteral)
+                && tail.stream()
+                                .filter(cell -> ColumnNames.isCommonName(cell)
+                                        || names.stream().anyMatch(name -> !name.isEmpty() && cell.endsWith(name)))
+                                .count()
+                        >= 2;
+    }
+
+    private void checkNames(Row row, List<String> cells) throws InputException {
+        if (cells.size() > 1 && cells.size() == names.size() && cells.containsAll(names)) {
+            throw createError(row, "split the file before this line");
+        }
+        int ownCount = 0;
+        int nameCount = 0;
+        int keyNameCount = 0;
+        boolean hasMovedName = false;
+        for (int index = 0; index < cells.size(); index++) {
+            String cell = cells.get(index);
+            int ownIndex = cell.isEmpty() ? -1 : names.indexOf(cell);
+            if (ownIndex < 0 && !ColumnNames.isCommonName(cell)) {
+                continue;
+            }
+            // A name such as account_id is no ordinary word, so it suffices, unless it is in its own column.
+            hasMovedName |= ownIndex != index
+                    && ColumnNames.isCompoundName(cell)
+                    && (ownIndex >= 0 || mapping.isKeyColumn(index));
+            ownCount += ownIndex >= 0 || (mapping.isBanList() && cell.endsWith("banned")) ? 1 : 0;
+            nameCount++;
+            keyNameCount += mapping.isKeyColumn(index) ? 1 : 0;
+        }
+        boolean hasNames = ownCount >= 2 || keyNameCount >= 2 || (ownCount > 0 && keyNameCount > 0 && nameCount >= 2);
+        if ((hasMovedName || hasNames) && !options.hasVerbatimKeys) {
+            throw createError(
+                    row,
+                    (Boolean.FALSE.equals(options.hasHeader) ? "omit --no-header" : "split the file before this line")
+                            + ", or pass --verbatim-keys if it is data");
+        }
     }
 }

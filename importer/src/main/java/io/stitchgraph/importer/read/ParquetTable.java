@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -143,7 +144,7 @@ final class ParquetTable implements Table {
         if (reader.getCurrentDefinitionLevel() < reader.getDescriptor().getMaxDefinitionLevel()) {
             return "";
         }
-        return switch (type.getPrimitiveTypeName()) {
+        String text = switch (type.getPrimitiveTypeName()) {
             case BOOLEAN -> Boolean.toString(reader.getBoolean());
             case INT32 -> type.stringifier().stringify(reader.getInteger());
             case INT64 -> type.stringifier().stringify(reader.getLong());
@@ -151,6 +152,10 @@ final class ParquetTable implements Table {
             case DOUBLE -> Double.toString(reader.getDouble());
             case BINARY, FIXED_LEN_BYTE_ARRAY, INT96 -> formatBinary(type, reader.getBinary());
         };
+        // The scale belongs to the column's type, so the id 5001 is stored as 5001.000000000.
+        return type.getLogicalTypeAnnotation() instanceof LogicalTypeAnnotation.DecimalLogicalTypeAnnotation
+                ? new BigDecimal(text).stripTrailingZeros().toPlainString()
+                : text;
     }
 
     /** Some writers store strings without an annotation. Bytes that are not UTF-8 get a mark that no key accepts. */

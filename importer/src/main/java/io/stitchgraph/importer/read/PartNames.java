@@ -8,7 +8,7 @@ import org.apache.commons.lang3.StringUtils;
 
 /** The naming conventions for the files in a directory or an archive. Any other file is data. */
 final class PartNames {
-    static final Pattern NUMBER = Pattern.compile("[0-9]+");
+    private static final Pattern NUMBER = Pattern.compile("[0-9]+");
     private static final int PADDED_NUMBER_LENGTH = 20;
 
     /**
@@ -24,17 +24,22 @@ final class PartNames {
     private static final Pattern METADATA = Pattern.compile("(.*/)?(_SUCCESS|_(started|committed)_(vacuum)?[0-9]+"
             + "|_(common_)?metadata|\\.[^/]*\\.crc|\\.DS_Store|\\._[^/]*|__MACOSX/.*)");
 
+    /**
+     * A path below a hidden name, apart from a partition such as _day=2; a file that is unfinished, or an editor's copy;
+     * and a description of the other files.
+     */
+    private static final Pattern NO_DATA = Pattern.compile("(?is)(.*/)?(\\.(?!\\.?/).+|_(?![^/]*=).*|~\\$[^/]*"
+            + "|[^/]*(\\.inprogress[^/]*|\\._COPYING_|\\.tmp|\\.crdownload|~|manifest(\\.json)?|\\.csv\\.metadata)"
+            + "|(readme|license)(\\.\\w+)?|thumbs\\.db|desktop\\.ini)");
+
+    private static final Pattern PART = Pattern.compile("part-.*|.*[0-9]_part_[0-9].*");
+
     private PartNames() {}
 
     /** Returns path with each number at the same length, so that the order of strings is that of the numbers. */
-    static String padNumbers(String path) {
+    private static String padNumbers(String path) {
         return NUMBER.matcher(path)
                 .replaceAll(number -> StringUtils.leftPad(number.group(), PADDED_NUMBER_LENGTH, '0'));
-    }
-
-    /** Returns text with 0 for each number. */
-    static String maskNumbers(String text) {
-        return NUMBER.matcher(text).replaceAll("0");
     }
 
     /** Returns path up to and including its last slash. */
@@ -52,14 +57,17 @@ final class PartNames {
     }
 
     static boolean isPart(String path) {
-        return getBaseName(path).startsWith("part-");
+        return PART.matcher(getBaseName(path)).matches();
     }
 
     static boolean isHeader(String path) {
         return getBaseName(path).toLowerCase(Locale.ROOT).contains("header");
     }
 
-    /** Throws if the file at path shows that the container's data files cannot be read as they are. */
+    /**
+     * Returns true if path, which is relative to a directory or an archive, names a data file. Throws if it shows that the
+     * container's data files cannot be read as they are.
+     */
     static boolean isData(String containerName, String path) throws IOException {
         for (String segment : path.split("/", -1)) {
             String description = switch (segment) {
@@ -73,6 +81,6 @@ final class PartNames {
                 throw new InputFailure(containerName, "this is " + description + "; save its rows as CSV or Parquet");
             }
         }
-        return !isMetadata(path);
+        return !isMetadata(path) && !NO_DATA.matcher(path).matches();
     }
 }

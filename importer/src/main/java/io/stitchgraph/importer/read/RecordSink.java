@@ -39,7 +39,7 @@ public final class RecordSink {
     private final long maxBadRowCount;
     private final AtomicLong badRowCount;
     private String inputName = "";
-    private boolean isInputPart;
+
     private String lastValidType = Edge.DEFAULT_TYPE;
     private long edgeCount;
     private long missingCellCount;
@@ -79,10 +79,24 @@ public final class RecordSink {
     }
 
     /** Precedes the records of each input. */
-    void beginInput(String name, boolean isPart, String description) {
-        isInputPart = isPart;
+    void beginInput(String name, String description) {
+
         inputName = name;
         printMessage(name + ": " + description);
+    }
+
+    /** Follows the records of each input. */
+    void endInput() throws InputFailure {
+        banOrder.endInput();
+    }
+
+    /** The same as {@link #acceptEdge}, for keys that have passed {@link #checkKey}. */
+    void acceptCheckedKeys(long lineNumber, String source, String target, @Nullable String rawType) throws IOException {
+        String type = Objects.requireNonNullElse(rawType, Edge.DEFAULT_TYPE);
+        if (checkType(lineNumber, type)) {
+            edgeConsumer.acceptEdge(new Edge(source, target, type));
+            edgeCount++;
+        }
     }
 
     /** rawType is null if the row has no type. */
@@ -109,7 +123,7 @@ public final class RecordSink {
         edgeConsumer.beginNodeRecord();
         if (exports.isStoredKey(change.node()) || checkKey(lineNumber, "node", change.node())) {
             if (change.version() == 0) {
-                banOrder.addChange(change.node(), change.banned(), inputName, isInputPart);
+                banOrder.addChange(change.node(), change.banned(), inputName, lineNumber);
             }
             bans.addChange(change, exports.isInsideFile() && change.version() > 0);
         }
@@ -214,7 +228,7 @@ public final class RecordSink {
         return error == null;
     }
 
-    private void printMessage(String message) {
+    void printMessage(String message) {
         errorWriter.println(InputFailure.sanitizeMessage(message));
     }
 }

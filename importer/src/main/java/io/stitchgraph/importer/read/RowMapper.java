@@ -3,7 +3,6 @@ package io.stitchgraph.importer.read;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.importer.read.ColumnMapping.KeyColumn;
 import java.io.IOException;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of a table into edges or ban changes. */
@@ -11,10 +10,17 @@ final class RowMapper {
     private final ColumnMapping mapping;
     private final KeyColumn[] keys;
     private final IdSpaces.RowCheck idCheck;
+    private final ColumnRules columnRules;
     private final InputOptions options;
     private final RecordSink sink;
 
-    RowMapper(ColumnMapping mapping, IdSpaces.RowCheck idCheck, InputOptions options, RecordSink sink) {
+    RowMapper(
+            TableSample table,
+            ColumnMapping mapping,
+            IdSpaces.RowCheck idCheck,
+            InputOptions options,
+            RecordSink sink) {
+        this.columnRules = new ColumnRules(table, mapping, options);
         this.idCheck = idCheck;
         this.mapping = mapping;
         this.keys = mapping.keys().toArray(KeyColumn[]::new);
@@ -22,25 +28,17 @@ final class RowMapper {
         this.sink = sink;
     }
 
-    /** Returns null if cell is not a boolean as a database or a spreadsheet writes it. */
-    static @Nullable Boolean parseBoolean(String cell) {
-        return switch (cell.toLowerCase(Locale.ROOT)) {
-            case "true", "t", "yes", "y", "1" -> true;
-            case "false", "f", "no", "n", "0" -> false;
-            default -> null;
-        };
-    }
-
     ColumnMapping getMapping() {
         return mapping;
     }
 
     boolean readsColumn(int index) {
-        return mapping.usesColumn(index) || idCheck.readsColumn(index);
+        return mapping.usesColumn(index) || idCheck.readsColumn(index) || columnRules.readsEveryColumn();
     }
 
     void acceptRow(Row row) throws IOException {
-        idCheck.checkRow(row, row.lineNumber());
+        idCheck.checkRow(row);
+        columnRules.addRow(row);
         if (mapping.isBanList()) {
             acceptBanChange(row);
         } else if (options.skipsMissingCells()) {
@@ -48,6 +46,11 @@ final class RowMapper {
         } else {
             sink.acceptEdge(row.lineNumber(), getKey(row, keys[0]), getKey(row, keys[1]), getType(row, keys[1]));
         }
+    }
+
+    /** Follows the last row. Throws if a whole column is not what the mapping takes it for. */
+    void checkColumns() throws InputException {
+        columnRules.checkColumns();
     }
 
     void rejectRow(Row row, String reason) throws InputException {
@@ -65,7 +68,7 @@ final class RowMapper {
                 if (source == null) {
                     source = key;
                 } else {
-                    sink.acceptEdge(row.lineNumber(), source, key, getType(row, column));
+                    sink.acceptCheckedKeys(row.lineNumber(), source, key, getType(row, column));
                 }
             }
         }
@@ -75,19 +78,19 @@ final class RowMapper {
         String node = getKey(row, keys[0]);
         Boolean isBanned = mapping.valueIndex() == ColumnMapping.NONE
                 ? Boolean.TRUE
-                : parseBoolean(row.getField(mapping.valueIndex()));
+                : FieldShapes.parseBoolean(row.getField(mapping.valueIndex()));
         if (options.skipsMissingCells() && options.isMissing(node)) {
             sink.countMissingCell();
         } else if (isBanned == null) {
             rejectRow(row, "column " + (mapping.valueIndex() + 1) + " must be true or false, yes or no, or 1 or 0");
         } else {
-            checkPrefix(row, node, options);
+            checkPrefix(row, node);
             sink.acceptBanChange(row.lineNumber(), new BanChange(node, isBanned, 0));
         }
     }
 
     /** Beside prefixes for edges, a node without one of them may be the bare id of a node of those edges. */
-    static void checkPrefix(Row row, String node, InputOptions options) throws InputException {
+    private void checkPrefix(Row row, String node) throws InputException {
         if (!options.isBanList
                 && options.changesKeys()
                 && !options.isMissing(node)

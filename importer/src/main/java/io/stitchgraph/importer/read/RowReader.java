@@ -1,15 +1,8 @@
 package io.stitchgraph.importer.read;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.csv.CsvFactory;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
-import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.stitchgraph.core.key.KeyValidator;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.Reader;
-import java.io.StringReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,51 +12,57 @@ import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits text into rows of fields. Padding around an unquoted field is removed, and blank rows are skipped. A comment
- * is recognized before its line is split, so a quoted field never starts one, and its quotes never enclose later lines.
+ * Splits text into rows of fields. Padding around an unquoted field is removed, and blank rows are skipped. How a row
+ * splits depends only on its text and the options, so a reader may start at any row of a file.
  */
 final class RowReader {
     /** The delimiter that stands for any run of spaces and tabs, without quoting. */
     static final char WHITESPACE = ' ';
 
-    /**
-     * A row and its source text.
-     *
-     * @param lines more than one if a quoted field has a line break
-     */
-    record TextRow(Row row, List<String> lines, boolean isComment) {
-        boolean isQuoted(String field) {
-            return RowReader.isQuoted(lines, field);
-        }
-    }
+    private static final int MAX_ROW_LENGTH = 1 << 24;
 
-    private static final CsvFactory CSV_FACTORY =
-            CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
+    /**
+     * A row and the line on which it starts.
+     *
+     * @param isMarked true if line starts with the marker of a comment. Its quotes then never enclose later lines.
+     */
+    record TextRow(Row row, String line, boolean isMarked) {}
+
+    private enum Escapes {
+        /** A quote inside a quoted field is doubled, as in RFC 4180. */
+        NONE,
+        /** A backslash escapes a quote or a backslash inside a quoted field, as Spark writes it. */
+        IN_QUOTES,
+        /** It also escapes a delimiter or a line end, in any field, as MySQL and Redshift write them. */
+        EVERYWHERE
+    }
 
     private final BufferedReader reader;
     private final char delimiter;
-    private final boolean hasBackslashEscapes;
     private final InputOptions options;
-    private final CsvSchema schema;
+
+    /** The lines after the current row's first one that have been read. */
+    private final List<String> laterLines = new ArrayList<>();
+
     private final Deque<String> unreadLines = new ArrayDeque<>();
     private long lineCount;
+    private int usedLaterLineCount;
 
-    RowReader(
-            BufferedReader reader, char delimiter, boolean hasBackslashEscapes, int lineOffset, InputOptions options) {
+    RowReader(BufferedReader reader, char delimiter, long lineOffset, InputOptions options) {
         this.reader = reader;
         this.delimiter = delimiter;
-        this.hasBackslashEscapes = hasBackslashEscapes;
         this.options = options;
-        this.schema = CsvSchema.emptySchema().withColumnSeparator(delimiter);
         this.lineCount = lineOffset;
     }
 
     /** Splits line at every delimiter, whether it is quoted or not. */
     static List<String> splitLine(String line, char delimiter) {
-        List<String> fields = new ArrayList<>(4);
+        List<String> fields = new ArrayList<>();
         if (delimiter != WHITESPACE) {
-            for (String field : StringUtils.splitPreserveAllTokens(line, delimiter)) {
-                fields.add(KeyValidator.stripPadding(field.trim()));
+            for (int start = 0, end; start <= line.length(); start = end + 1) {
+                end = line.indexOf(delimiter, start);
+                end = end < 0 ? line.length() : end;
+                fields.add(stripField(line.substring(start, end)));
             }
             return fields;
         }
@@ -77,14 +76,15 @@ final class RowReader {
         return fields;
     }
 
-    /** Returns the next row or comment, or null at the end. */
+    /** Returns the next row, or null at the end. */
     @Nullable
     TextRow readRow() throws IOException {
         for (String line = readLine(); line != null; line = readLine()) {
-            TextRow row = parseRow(line);
-            lineCount += row.lines().size();
-            if (row.row().getWidth() > 0) {
-                return row;
+            long lineNumber = ++lineCount;
+            boolean isMarked = isMarked(line);
+            Row row = new Row(lineNumber, parseRow(line, isMarked));
+            if (row.getWidth() > 0) {
+                return new TextRow(row, line, isMarked);
             }
         }
         return null;
@@ -102,95 +102,119 @@ final class RowReader {
         return unreadLines.isEmpty() ? reader.readLine() : unreadLines.removeFirst();
     }
 
-    private TextRow parseRow(String line) throws IOException {
-        long lineNumber = lineCount + 1;
-        boolean isComment = isComment(StringUtils.stripStart(line, delimiter == '\t' ? " " : " \t"));
-        if (delimiter == WHITESPACE || line.indexOf('"') < 0) {
-            return new TextRow(new Row(lineNumber, splitLine(line, delimiter)), List.of(line), isComment);
-        }
-        List<String> lines = new ArrayList<>(List.of(line));
-        List<String> fields;
-        try {
-            fields = parseFields(isComment ? new StringReader(line) : new LineFeeder(lines));
-        } catch (JsonProcessingException e) {
-            if (!isComment) {
-                // After unbalanced quotes the row boundaries are unknown, so reading cannot continue.
-                throw new InputException(lineNumber, "invalid CSV quoting: " + e.getOriginalMessage());
-            }
-            fields = splitLine(line, delimiter);
-        }
-        // The parser reads ahead of the row.
-        int rowLineCount = 1;
-        for (String field : fields) {
-            rowLineCount += StringUtils.countMatches(field, '\n');
-        }
-        while (lines.size() > rowLineCount) {
-            unreadLines.addFirst(lines.removeLast());
-        }
-        fields.replaceAll(field -> {
-            String stripped = KeyValidator.stripPadding(field);
-            return stripped.length() == field.length() || isQuoted(lines, field) ? field : stripped;
-        });
-        return new TextRow(new Row(lineNumber, fields), lines, isComment);
+    /** A spreadsheet's missing value, such as #N/A, is no marker. */
+    private boolean isMarked(String line) {
+        String text = StringUtils.stripStart(line, delimiter == '\t' ? " " : " \t");
+        boolean hasMarker = text.startsWith("#")
+                ? !options.isMissing(splitLine(text, delimiter).getFirst().replace(':', '_'))
+                : text.startsWith("%") && (text.length() == 1 || " \t%".indexOf(text.charAt(1)) >= 0);
+        return hasMarker && !Boolean.FALSE.equals(options.hasComments);
     }
 
-    private List<String> parseFields(Reader text) throws IOException {
-        List<String> fields = new ArrayList<>(4);
-        try (CsvParser parser =
-                CSV_FACTORY.createParser(hasBackslashEscapes ? new BackslashEscapeReader(text) : text)) {
-            parser.setSchema(schema);
-            parser.nextToken();
-            while (parser.nextToken() == JsonToken.VALUE_STRING) {
-                fields.add(parser.getText());
-            }
+    private List<String> parseRow(String line, boolean isMarked) throws IOException {
+        Escapes stated = Boolean.TRUE.equals(options.hasBackslashEscapes) ? Escapes.EVERYWHERE : Escapes.NONE;
+        boolean hasQuote = !options.quote.isEmpty() && line.contains(options.quote);
+        if (delimiter == WHITESPACE || (!hasQuote && (stated == Escapes.NONE || line.indexOf('\\') < 0))) {
+            return splitLine(line, delimiter);
         }
+        // Without an option, a row has backslash escapes if it is invalid otherwise. One line is tried before several.
+        boolean detectsEscapes = options.hasBackslashEscapes == null;
+        List<String> fields = parseFields(line, stated, false);
+        fields = fields == null && detectsEscapes ? parseFields(line, Escapes.IN_QUOTES, false) : fields;
+        if (fields != null || isMarked) {
+            return fields != null ? fields : splitLine(line, delimiter);
+        }
+        fields = parseFields(line, stated, true);
+        fields = fields == null && detectsEscapes ? parseFields(line, Escapes.IN_QUOTES, true) : fields;
+        if (fields == null) {
+            // The row boundaries are unknown from here on, so reading cannot continue.
+            throw new InputException(
+                    lineCount,
+                    "invalid CSV quoting: a quoted field must end at a delimiter or a line end; correct the quote, or"
+                            + " pass --quote '' if the file quotes no field");
+        }
+        lineCount += usedLaterLineCount;
+        while (laterLines.size() > usedLaterLineCount) {
+            unreadLines.addFirst(laterLines.removeLast());
+        }
+        laterLines.clear();
         return fields;
     }
 
-    private static boolean isQuoted(List<String> lines, String field) {
-        String start = '"' + StringUtils.substringBefore(field, '"');
-        return lines.stream().anyMatch(line -> line.contains(start));
-    }
-
-    /** Returns true for a line that is a comment by the options, or that starts like one. */
-    private boolean isComment(String line) {
-        boolean startsWithHash = line.startsWith("#");
-        if ((!startsWithHash && !line.startsWith("%")) || Boolean.FALSE.equals(options.hasComments)) {
-            return false;
-        }
-        if (line.length() == 1 || Character.isWhitespace(line.charAt(1))) {
-            return true;
-        }
-        return startsWithHash
-                && (options.hasComments != null
-                        || line.charAt(1) == '#'
-                        || (!options.isBanList
-                                && splitLine(line, delimiter).stream().skip(1).allMatch(String::isEmpty)));
-    }
-
-    /** Supplies the first line of a row and then the later ones, one in each read, and appends those to lines. */
-    private final class LineFeeder extends Reader {
-        private final List<String> lines;
-        private Reader current;
-
-        LineFeeder(List<String> lines) {
-            this.lines = lines;
-            this.current = new StringReader(lines.getFirst() + '\n');
-        }
-
-        @Override
-        public int read(char[] buffer, int offset, int length) throws IOException {
-            int count = current.read(buffer, offset, length);
-            String line = count < 0 ? readLine() : null;
-            if (line == null) {
-                return count;
+    /** Returns null if the quoting is invalid. */
+    private @Nullable List<String> parseFields(String firstLine, Escapes escapes, boolean readsLaterLines)
+            throws IOException {
+        int quote = options.quote.isEmpty() ? -1 : options.quote.charAt(0);
+        List<String> fields = new ArrayList<>();
+        StringBuilder field = new StringBuilder();
+        boolean isOpen = false;
+        boolean isClosed = false;
+        usedLaterLineCount = 0;
+        for (String line = firstLine; line != null; ) {
+            boolean escapesLineEnd = false;
+            for (int index = 0; index < line.length(); index++) {
+                char character = line.charAt(index);
+                int next = index + 1 < line.length() ? line.charAt(index + 1) : '\n';
+                if (character == '\\'
+                        && !isClosed
+                        && (escapes == Escapes.EVERYWHERE
+                                ? next == quote || next == '\\' || next == delimiter || next == '\n'
+                                : escapes == Escapes.IN_QUOTES && isOpen && (next == quote || next == '\\'))) {
+                    escapesLineEnd = next == '\n';
+                    field.append(escapesLineEnd ? "" : Character.toString(next));
+                    index++;
+                } else if (isOpen && character == quote && next == quote && escapes != Escapes.IN_QUOTES) {
+                    field.append(character);
+                    index++;
+                } else if (isOpen && character == quote) {
+                    isOpen = false;
+                    isClosed = true;
+                } else if (!isOpen && character == delimiter) {
+                    fields.add(isClosed ? field.toString() : stripField(field.toString()));
+                    field.setLength(0);
+                    isClosed = false;
+                } else if (isClosed) {
+                    if (!stripField(Character.toString(character)).isEmpty()) {
+                        return null;
+                    }
+                } else if (character == quote && !isOpen && isPadding(field)) {
+                    field.setLength(0);
+                    isOpen = true;
+                } else {
+                    field.append(character);
+                }
             }
-            lines.add(line);
-            current = new StringReader(line + '\n');
-            return current.read(buffer, offset, length);
+            if (!isOpen && !escapesLineEnd) {
+                fields.add(isClosed ? field.toString() : stripField(field.toString()));
+                return fields;
+            }
+            field.append('\n');
+            line = readsLaterLines && field.length() < MAX_ROW_LENGTH ? readLaterLine() : null;
         }
+        return null;
+    }
 
-        @Override
-        public void close() {}
+    private @Nullable String readLaterLine() throws IOException {
+        if (usedLaterLineCount == laterLines.size()) {
+            String line = readLine();
+            if (line == null) {
+                return null;
+            }
+            laterLines.add(line);
+        }
+        return laterLines.get(usedLaterLineCount++);
+    }
+
+    private static boolean isPadding(StringBuilder text) {
+        for (int index = text.length() - 1; index >= 0; index--) {
+            if (!stripField(Character.toString(text.charAt(index))).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static String stripField(String field) {
+        return KeyValidator.stripPadding(field.trim());
     }
 }

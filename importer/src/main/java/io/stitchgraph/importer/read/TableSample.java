@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The start of a table in any format.
+ * The top of a table in any format. Its rows select and describe columns, but no rule for another row depends on them.
  *
  * @param rows the first data rows
  * @param width the number of columns
@@ -46,15 +46,6 @@ record TableSample(@Nullable Row header, List<Row> rows, int width, Predicate<St
     boolean hasOnly(int index, Predicate<String> isMatch) {
         List<String> values = getValues(index);
         return !values.isEmpty() && values.stream().allMatch(isMatch);
-    }
-
-    /** A column that is named just "device" may hold "mobile", and one named "email" may hold 0 or 1. */
-    boolean holdsCategories(int index) {
-        return getName(index).equalsIgnoreCase(ColumnNames.findKind(getName(index)))
-                && (hasOnly(index, FieldShapes::isFlag)
-                        || hasOnly(
-                                index,
-                                cell -> cell.chars().allMatch(value -> Character.isLetter(value) || value == ' ')));
     }
 
     String describeColumn(int index) {

@@ -2,17 +2,11 @@ package io.stitchgraph.importer.read;
 
 import io.stitchgraph.importer.read.RowReader.TextRow;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A CSV, TSV or whitespace-separated table. */
+/** A CSV, TSV or whitespace-separated table. The constructor decides its delimiter and header, once, at its top. */
 final class TextTable implements Table {
     /** The first line of a KONECT file in which each column numbers its own kind of node. */
     private static final Pattern BIPARTITE_DECLARATION = Pattern.compile("% bip\\b");
@@ -21,6 +15,8 @@ final class TextTable implements Table {
     private final InputOptions options;
     private final TextDialect dialect;
     private final TableSample sample;
+    private final int fieldCount;
+
     /** 0 if there is no header, or if it is in another file. */
     private final long headerLineNumber;
 
@@ -30,36 +26,41 @@ final class TextTable implements Table {
         this.options = options;
         this.dialect = headerFile == null
                 ? TextDialect.detect(text, options)
-                : TextDialect.splitSample(text, options, headerFile.dialect.delimiter());
+                : TextDialect.splitTop(text, options, headerFile.dialect.delimiter());
         List<Row> rows = dialect.rows();
         if (rows.isEmpty()) {
-            throw new InputException(
-                    text.lineOffset() + 1, "found only comments or invalid quoting at the start of the file");
+            throw dialect.quotingError() != null
+                    ? dialect.quotingError()
+                    : new InputException(
+                            text.lineOffset() + 1,
+                            "found only comments at the start of the file; pass --skip-lines N to skip them, or"
+                                    + " --no-comments if they are rows");
         }
         if (!options.isBanList && rows.stream().allMatch(row -> row.fields().size() < 2)) {
             throw new InputException(
                     rows.getFirst().lineNumber(),
                     "expected at least 2 columns but found 1; pass --delimiter CHAR if another character separates"
-                            + " them; 'Ban lists' in docs/import.md covers a list of nodes");
+                            + " them, or --bans if this is a list of nodes to ban");
         }
         HeaderDetector detector = new HeaderDetector(rows, options);
         Row header;
-        if (headerFile != null && detector.findNamedHeader() < 0) {
+        if (headerFile != null && detector.findNamedHeader() == null) {
             header = headerFile.sample.header();
             headerLineNumber = 0;
         } else {
-            if (detector.findNamedHeader() < 0) {
-                GraphFormats.checkRows(dialect, findTypicalWidth(rows), options);
-            }
-            Row found = detector.findHeader();
-            header = found != null ? found : detector.findCommentedHeader(dialect.comments());
+            GraphFormats.checkNotMatrix(rows);
+            header = detector.findHeader(dialect.comments());
             headerLineNumber = header == null ? 0 : header.lineNumber();
         }
         List<Row> dataRows = rows.stream()
                 .filter(row -> row.lineNumber() > headerLineNumber)
                 .filter(row -> header == null || !row.fields().equals(header.fields()))
                 .toList();
-        int width = header != null ? header.getWidth() : findTypicalWidth(rows);
+        Row first = header != null ? header : detector.getFirstRow();
+        this.fieldCount = first.fields().size();
+        int width = header == null && !options.getKeyColumns().isEmpty()
+                ? fieldCount
+                : Math.max(first.getWidth(), Math.min(fieldCount, options.isBanList ? 1 : 2));
         this.sample = new TableSample(header, dataRows, width, options::isMissing);
     }
 
@@ -76,9 +77,19 @@ final class TextTable implements Table {
 
     @Override
     public void checkMapping(ColumnMapping mapping) throws InputException {
-        HeaderDetector.checkFirstDataRow(sample, mapping, options);
         for (Row comment : dialect.comments()) {
-            checkNotBipartite(comment, mapping);
+            if (!mapping.isBanList()
+                    && BIPARTITE_DECLARATION
+                            .matcher(String.join(" ", comment.fields()))
+                            .lookingAt()
+                    && mapping.keys().stream()
+                            .allMatch(key ->
+                                    key.prefix() == null && !sample.hasOnly(key.index(), FieldShapes::isTypedKey))) {
+                throw new InputException(
+                        comment.lineNumber(),
+                        "'% bip' states that the columns hold different kinds of ids, and without prefixes equal ids"
+                                + " would be one node; pass --source-prefix PREFIX --target-prefix PREFIX");
+            }
         }
     }
 
@@ -92,72 +103,41 @@ final class TextTable implements Table {
 
     @Override
     public void readRows(RowMapper mapper) throws IOException {
-        ColumnMapping mapping = mapper.getMapping();
-        TextRowChecker checker = new TextRowChecker(sample, mapping, dialect, options);
-        LaterHeaders laterHeaders = new LaterHeaders(sample, mapping, checker.getColumns(), options);
-        CountLine countLine = new CountLine(sample, options);
-        RowReader reader = dialect.createReader(text, options);
-        IOSupplier<Boolean> isUnterminated =
-                () -> reader.isAtEnd() && text.reader().isLastLineUnterminated();
-        Row commentedHeader = null;
+        var rules = new TextRowRules(sample, mapper.getMapping(), dialect.delimiter(), fieldCount, options);
+        var laterHeaders = new LaterHeaders(sample, mapper.getMapping(), options);
+        var reader = new RowReader(text.reader(), dialect.delimiter(), text.lineOffset(), options);
         for (TextRow textRow = reader.readRow(); textRow != null; textRow = reader.readRow()) {
             Row row = textRow.row();
-            String error = null;
-            if (row.lineNumber() <= headerLineNumber) {
-                error = checker.findQuoteError(textRow);
-            } else if (textRow.isComment()) {
-                checkNotBipartite(row, mapping);
-                if (options.hasComments == null) {
-                    laterHeaders.checkCommentEnd(row);
-                }
-                Row names = HeaderDetector.parseCommentedHeader(row);
-                commentedHeader = names != null ? names : commentedHeader;
-                error = checker.findCommentError(row);
-            } else if (laterHeaders.isRepeatedHeader(row)) {
-                commentedHeader = null;
-            } else if (!countLine.deferRow(row)) {
-                if (commentedHeader != null && options.hasHeader == null) {
-                    laterHeaders.checkCommentedHeader(commentedHeader, row);
-                    commentedHeader = null;
-                }
-                error = checker.findError(textRow, isUnterminated);
-                if (error == null && text.reader().isCutAtBlockBoundary() && reader.isAtEnd()) {
-                    error =
-                            "the input ends without a line end at a multiple of 4096 bytes; it may be truncated, and otherwise add the line end";
-                }
-                if (error == null) {
-                    mapper.acceptRow(row);
-                }
+            if (row.lineNumber() <= headerLineNumber
+                    || isSkippedComment(textRow)
+                    || laterHeaders.isRepeatedHeader(textRow)) {
+                continue;
             }
-            if (error != null) {
+            String error = rules.findError(textRow);
+            if (error == null && text.reader().isCutAtBlockBoundary() && reader.isAtEnd()) {
+                error = "the input ends without a line end at a multiple of 4096 bytes; it may be truncated, and"
+                        + " otherwise add the line end";
+            }
+            if (error == null) {
+                mapper.acceptRow(row);
+            } else {
                 mapper.rejectRow(row, error);
             }
         }
-        countLine.submitDeferredRow(mapper);
+        laterHeaders.checkWordRows();
     }
 
-    private void checkNotBipartite(Row comment, ColumnMapping mapping) throws InputException {
-        if (!mapping.isBanList()
-                && BIPARTITE_DECLARATION
-                        .matcher(String.join(" ", comment.fields()))
-                        .lookingAt()
-                && mapping.keys().stream().allMatch(key -> IdSpaces.isBare(sample, key))) {
-            throw new InputException(
-                    comment.lineNumber(),
-                    "'% bip' states that the columns hold different kinds of ids, and without prefixes equal ids would"
-                            + " be one node; pass --source-prefix PREFIX --target-prefix PREFIX");
+    /** Without an option, comments precede the header or the first row, and are no row such as "# 12 Elm St,5001". */
+    private boolean isSkippedComment(TextRow textRow) {
+        if (!textRow.isMarked() || options.hasComments != null) {
+            return textRow.isMarked();
         }
-    }
-
-    /** Returns the most frequent field count among the rows that can be valid. */
-    private int findTypicalWidth(List<Row> rows) {
-        Map<Integer, Long> rowCountsByWidth = rows.stream()
-                .map(row -> row.fields().size())
-                .filter(width -> width > 1 || options.isBanList)
-                .collect(Collectors.groupingBy(width -> width, LinkedHashMap::new, Collectors.counting()));
-        int width = Collections.max(rowCountsByWidth.entrySet(), Comparator.comparingLong(Map.Entry::getValue))
-                .getKey();
-        int maxUsedWidth = rows.stream().mapToInt(Row::getWidth).max().orElseThrow();
-        return Math.min(width, Math.max(maxUsedWidth, options.isBanList ? 1 : 2));
+        List<String> fields = textRow.row().fields();
+        return textRow.row().lineNumber() < dialect.rows().getFirst().lineNumber()
+                && (dialect.delimiter() == RowReader.WHITESPACE
+                        || fields.size() != fieldCount
+                        || fields.stream()
+                                .skip(1)
+                                .noneMatch(cell -> FieldShapes.isInteger(cell) || FieldShapes.isTypedKey(cell)));
     }
 }

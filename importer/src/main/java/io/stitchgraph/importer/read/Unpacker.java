@@ -18,6 +18,9 @@ public final class Unpacker {
         void visitText(String name, InputStream stream, boolean isPart) throws IOException;
 
         void visitParquet(String name, Path file, boolean isPart) throws IOException;
+
+        /** Receives a file that is neither data nor well-known metadata. */
+        default void skipFile(String name) {}
     }
 
     public static final int BUFFER_SIZE = 1 << 16;
@@ -38,7 +41,13 @@ public final class Unpacker {
             }
             BufferedInputStream stream = new BufferedInputStream(CloseShieldInputStream.wrap(rawStream), BUFFER_SIZE);
             FileSignature signature = FileSignature.detect(stream);
-            Archives.MemberVisitor members = (path, content) -> unpackInput(name + "/" + path, content, null, true);
+            Archives.MemberVisitor members = (path, content) -> {
+                if (PartNames.isData(name, path)) {
+                    unpackInput(name + "/" + path, content, null, true);
+                } else if (!PartNames.isMetadata(path)) {
+                    visitor.skipFile(name + "/" + path);
+                }
+            };
             switch (signature) {
                 case TEXT -> visitor.visitText(name, stream, isPart);
                 case PARQUET -> useFile(stream, file, path -> visitor.visitParquet(name, path, isPart));

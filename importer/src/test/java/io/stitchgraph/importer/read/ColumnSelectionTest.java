@@ -41,7 +41,7 @@ class ColumnSelectionTest extends InputTestBase {
             Report: March¶-------------¶source,target¶1,2 | | 1-2
             0 1¶1 2 | | 0-1 1-2
             source,target¶a1,"Flat \\"B\\", 1\\\\2" | | a1-Flat "B", 1\\2
-            source,target¶a1,"C:\\" | | a1-C:\\
+            source,target¶a1,"C:\\" | --verbatim-keys | a1-C:\\
             {"source":"a","target":"b","amount":NaN} | | a-b
             {"dst":"b","src":"a"} | | a-b
             """)
@@ -61,7 +61,7 @@ class ColumnSelectionTest extends InputTestBase {
             employee,from,to¶e1,2001,2009 | | does not state its key columns
             user_id,source,target¶u1,web,cart | | does not state its key columns
             from,to¶2026-01-01,9999-12-31 | | holds dates
-            a1,9.99¶a2,9.99 | | holds dates, formatted numbers
+            a1,9.99¶a2,9.99 | | holds dates or fractions
             account:1,true¶account:2,true | | booleans
             1,11,12¶2,13,14 | | 1 [1], 2 [11], 3 [12]
             1 2 0,5¶2 3 0,5 | | separates the fields
@@ -69,14 +69,12 @@ class ColumnSelectionTest extends InputTestBase {
             account_id,card_id¶1,7 | --source-column=1 --target-column=2 | different kinds of ids
             {"account":1,"card":1} | --source-column=account --target-column=card | different kinds of ids
             source,source_type,target,target_type¶1,account,1,card | | gives the kind of each id
-            source,target¶1,2 | --no-header | would read the column names
-            Konto,Karte¶1,2 | --no-header | would read the column names
+            source,target¶1,2 | --no-header | omit --no-header
             5,6¶7,8 | --header --source-column=1 --target-column=2 | would skip the data
-            src:string,dst:string¶a:1,b:2 | --no-header | would read the column names
-            a,c,city¶int,int,text¶1,7,Ulm | --source-column=a --link=c --link=city | second header row
-            V1,V2¶1,2¶3,4 | | 1 V1 [1], 2 V2 [2]; pass --source-column
-            user,device¶u1,mobile¶u2,mobile | | does not state its key columns
-            a1,0¶a2,0¶a3,1 | | does not state its key columns
+            a,c,city¶int,int,text¶1,7,Ulm | --source-column=a --link=c --link=city | another header
+            V1,V2¶1,2¶3,4 | | pass --source-column
+            user,device¶u1,mobile¶u2,mobile | | categories
+            a1,0¶a2,0¶a3,1 | | only booleans
             {"account_id":5,"card_id":7,"source":"web","target":"cart"} | | --source-column account_id
             {"source":1,"source_type":"user","target":1,"target_type":"card"} | | gives the kind of each id
             source,target¶------,------¶ann,bob | | formatted for display
@@ -89,8 +87,8 @@ class ColumnSelectionTest extends InputTestBase {
             {"node":"a:1","componentId":"c4","banned":false} | | export of components
             {"nodes":[{"id":1}],"links":[{"source":1,"target":2}]} | | does not state its key columns
             %%MatrixMarket matrix coordinate real general¶% x¶4 6 3¶1 5 1.0 | --header | Matrix Market
-            d1 a1 a2 a3¶a1¶d2 a4 | | adjacency list
-            1,2,3¶2,3¶3,4,5 | | adjacency list
+            d1 a1 a2 a3¶a1¶d2 a4 | | does not state its key columns
+            1,2,3¶2,3¶3,4,5 | | does not state its key columns
             ;a1;a2¶a1;0;1¶a2;1;0 | --header | adjacency matrix
             *Vertices 2¶1 a¶2 b¶*Edges¶1 2 | | Pajek
             c example¶p edge 2 1¶e 1 2 | | DIMACS
@@ -158,7 +156,7 @@ class ColumnSelectionTest extends InputTestBase {
         List<Path> files = List.of(
                 writeFile("a.csv", ":START_ID(User),:END_ID(User)\n1,2\n"),
                 writeFile("b.csv", ":START_ID(Shop),:END_ID(Shop)\n2,3\n"));
-        assertThatThrownBy(() -> parseFiles(files)).hasMessageContainingAll("b.csv:1:", "user ids of an earlier file");
+        assertThatThrownBy(() -> parseFiles(files)).hasMessageContainingAll("different kinds of ids");
         assertThat(edges).isEmpty();
     }
 

@@ -112,6 +112,13 @@ final class GeneratedTable {
                 || defect == Defect.REORDERED_SECOND_FILE
                 || defect == Defect.SECOND_FILE_WITH_OTHER_DELIMITER;
         hasHeader &= defect != Defect.MISSING_HEADER;
+        // A comment without a line end would include the next line, and --comments states that no row has a marker.
+        boolean hasComments = defect != Defect.MISSING_LINE_END_BEFORE_SECOND_FILE
+                && defect != Defect.COMMENT_MARKER_IN_CELL
+                && random.nextBoolean();
+        if (hasComments) {
+            arguments.add("--comments");
+        }
         StringBuilder text = new StringBuilder(formatFileStart());
         String strayColumn = columns.contains("note") ? "note" : "country";
         for (int index = 0; index < rows.size(); index++) {
@@ -148,8 +155,7 @@ final class GeneratedTable {
                         .toString();
             }
             text.append(line).append(lineEnd);
-            // A comment without a line end would include the next line.
-            if (defect != Defect.MISSING_LINE_END_BEFORE_SECOND_FILE && random.nextInt(rows.size()) == 0) {
+            if (hasComments && random.nextInt(rows.size()) == 0) {
                 text.append(pickValue(List.of("", "# checked", "# see \"notes", "# nodes: 4, edges: 2")))
                         .append(lineEnd);
             }

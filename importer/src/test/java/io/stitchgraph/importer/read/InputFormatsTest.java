@@ -52,7 +52,7 @@ class InputFormatsTest extends InputTestBase {
         writeFile("job/.part-00000.csv.crc", "crc\0\0");
         writeFile("job/part-00000.csv", "src,dst\na1,c1\n");
         writeFile("job/part-00001.csv", "");
-        writeFile("job/day=2/_late.csv", "dst,src\nc2,a2\n");
+        writeFile("job/day=2/late.csv", "dst,src\nc2,a2\n");
         return directory.resolve("job");
     }
 
@@ -240,6 +240,13 @@ class InputFormatsTest extends InputTestBase {
                 .isEqualTo(2);
         parseStandardInput(readParquetFixture(codec), PARQUET_OPTIONS);
         assertThat(formatEdges()).isEqualTo(PARQUET_EDGES + " " + PARQUET_EDGES);
+    }
+
+    @Test
+    void readsParquetDecimalsAsIntegers() throws IOException {
+        parseBytes(readParquetFixture("decimal"), "--source-column=account", "--source-prefix=a:", "--link=card,c:");
+
+        assertThat(formatEdges()).isEqualTo("a:100-c:70 a:12345678901234567890-c:71");
     }
 
     @Test

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one file of a run means for the later ones. */
 class InputOrderTest extends InputTestBase {
@@ -86,7 +85,7 @@ class InputOrderTest extends InputTestBase {
         String start = "account_id,card_id\n" + "a1,c1\n".repeat(InputText.SAMPLE_LINE_COUNT);
         List<Path> paths = List.of(writeFile("1.csv", start + "7,c1\n"), writeFile("2.csv", start + "a1,7\n"));
 
-        assertThatThrownBy(() -> parseFiles(paths)).hasMessageContaining("equal ids of different kinds");
+        assertThatThrownBy(() -> parseFiles(paths)).hasMessageContaining("different kinds of ids");
 
         InputOptions options = new InputOptions();
         RecordSink sink = new RecordSink(options, edges::add, new PrintWriter(messages), 0);
@@ -95,74 +94,19 @@ class InputOrderTest extends InputTestBase {
             InputReader.Plan plan = InputReader.checkInputs(files, options);
             plan.readSource(1, sink, new AtomicLong());
             assertThatThrownBy(() -> plan.readSource(0, sink, new AtomicLong()))
-                    .hasMessageContaining("equal ids of different kinds");
+                    .hasMessageContaining("different kinds of ids");
         }
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "31-12-2026,01-01-2027",
-        "31-01-2027,01-02-2027",
-        "12-31-26,01-01-27",
-        "31122026,01012027",
-        "311226,010127",
-        "311220260900,010120270900",
-        "3101,0102",
-        "31-01-2027-10-15,01-02-2027-09-15"
+    @CsvSource({"bans-12-31.csv,bans-01-01.csv", "2026-12-31.csv,2027-01-01.csv", "1.csv,2.csv", "b/bans.csv,a/bans.csv"
     })
-    void refusesOppositeRowsOfDatesThatEndWithYear(String olderDate, String newerDate) throws IOException {
-        writeFile("bans/bans-" + olderDate + ".csv", UNBAN);
-        writeFile("bans/bans-" + newerDate + ".csv", BAN);
-
-        assertThatThrownBy(() -> parseFiles(List.of(directory.resolve("bans"))))
-                .hasMessageContaining("opposite ban state");
-    }
-
-    @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "the names equal those of January and the next December")
-    void refusesOppositeRowsOfDatesWithoutYear() throws IOException {
-        refusesOppositeRowsOfDatesThatEndWithYear("12-31", "01-01");
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "2026-12-31,2027-01-01",
-        "2027-01-31,2027-02-01",
-        "20261231-2,20270101-1",
-        "2026-12-30_2015,2026-12-31_0900",
-        "2026-12-31T0930,2026-12-31T1015",
-        "7/2026-12-31/part-3,8/2027-01-01/part-0",
-        "2027-01-11_09-30am,2027-01-12_09-30am",
-        "2026-12,2027-01",
-        "00099,00100"
-    })
-    void ordersDatesThatStartWithYear(String olderDate, String newerDate) throws IOException {
-        writeFile("bans/bans-" + olderDate + ".csv", UNBAN);
-        writeFile("bans/bans-" + newerDate + ".csv", BAN);
-
-        assertThat(parseFiles(List.of(directory.resolve("bans"))).getBans().getBannedNodes())
-                .containsExactly("a:1");
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "region2/bans-2026-12-01.csv,region1/bans-2027-01-05.csv",
-        "region2/bans.csv,region1/bans.csv",
-        "bans-2026-12-31_0900.csv,bans-2026-12-31.csv",
-        "9/part-3.csv,10/part-0.csv",
-        "bans-311226.csv,bans-010127.csv",
-        "bans-30-Nov-2026-10-15-00.csv,bans-01-Dec-2026-09-30-00.csv",
-        "bans_Nov_30_2026_11_15.csv,bans_Dec_01_2026_09_05.csv",
-        "bans-3011-2026-10-15.csv,bans-0112-2026-09-30.csv",
-        "bans 2027-01-08 11.00.00 AM.csv,bans 2027-01-08 02.15.00 PM.csv",
-        "bans 2027-01-08 12.15.00 PM.csv,bans 2027-01-08 01.15.00 PM.csv"
-    })
-    void needsOptionIfNamesDoNotStateOrder(String olderName, String newerName) throws IOException {
+    void needsOptionForOppositeRowsOfTwoFiles(String olderName, String newerName) throws IOException {
         List<Path> files = List.of(writeFile("bans/" + olderName, UNBAN), writeFile("bans/" + newerName, BAN));
 
         assertThatThrownBy(() -> parseFiles(List.of(directory.resolve("bans")))).hasMessageContaining("--oldest-first");
+        assertThatThrownBy(() -> parseFiles(files))
+                .hasMessageContainingAll(olderName + ":2", newerName + ":2", "--oldest-first");
         assertThat(parseFiles(files, "--oldest-first").getBans().getBannedNodes())
                 .containsExactly("a:1");
     }
@@ -181,13 +125,6 @@ class InputOrderTest extends InputTestBase {
 
             assertThat(bans.getBannedNodes()).containsExactly("a:1");
         }
-    }
-
-    @Test
-    void refusesArgumentsWhoseDatesDecrease() throws IOException {
-        List<Path> files = List.of(writeFile("north-2027-01-05.csv", BAN), writeFile("south-2026-12-01.csv", UNBAN));
-
-        assertThatThrownBy(() -> parseFiles(files)).hasMessageContaining("opposite ban state");
     }
 
     @ParameterizedTest
@@ -218,18 +155,19 @@ class InputOrderTest extends InputTestBase {
     @Test
     void readsNumberedFilesInOrderOfTheirNumbers() throws IOException {
         Path older = writeFile("bans/bans-2.csv", UNBAN);
-        Path newer = writeFile("bans/bans-10.csv", BAN);
-        assertThat(parseFiles(List.of(older.getParent())).getBans().getBannedNodes())
+        writeFile("bans/bans-10.csv", BAN);
+
+        assertThat(parseFiles(List.of(older.getParent()), "--oldest-first")
+                        .getBans()
+                        .getBannedNodes())
                 .containsExactly("a:1");
-        assertThatThrownBy(() -> parseFiles(List.of(newer, older))).hasMessageContaining("opposite ban state");
     }
 
     @Test
-    void refusesOppositeRowsUnlessArgumentsOrderTheirFiles() throws IOException {
-        Path older = writeFile("bans/january.csv", UNBAN);
-        Path newer = writeFile("bans/february.csv", BAN);
-        assertThatThrownBy(() -> parseFiles(List.of(older.getParent()))).hasMessageContaining("opposite ban state");
-        assertThat(parseFiles(List.of(older, newer)).getBans().getBannedNodes()).containsExactly("a:1");
+    void comparesOnlyLastRowOfEachFile() throws IOException {
+        List<Path> files = List.of(writeFile("1.csv", BAN), writeFile("2.csv", UNBAN + "a:1,true\n"));
+
+        assertThat(parseFiles(files).getBans().getBannedNodes()).containsExactly("a:1");
     }
 
     @Test

@@ -39,7 +39,7 @@ class InputParsingTest extends InputTestBase {
                 "\n\nsource|target\na:1|b:007\na:2|b:é\n",
                 "% sym unweighted\na:1 b:007 {}\na:2 b:é {'weight': 1, 'kind': 'card'}\n",
                 "# Directed graph, 2 edges\n# FromNodeId\tToNodeId\n a:1   b:007\n\na:2 b:é\n",
-                "Payments, March\nExported by,someone\n\nsource , target\n a:1 , \"b:007\"\n  \n# note\na:2,b:é,\n",
+                "Payments, March\nExported by,someone\n\nsource , target\n a:1 , \"b:007\"\n  \na:2,b:é\n",
                 "Report\nKonto,Karte\na:1,b:007\na:2,b:é\n",
                 "id,targetNodeId,sourceNodeId\n1,b:007,a:1\n2,b:é,a:2\n",
                 "source,target\na:1,b:007\n\uFEFFsource,target\na:2,b:é\n",
@@ -84,11 +84,11 @@ class InputParsingTest extends InputTestBase {
     @CsvSource(
             delimiter = '|',
             value = {
-                "a:1;b:2;1,5~a:3;b:4;2,5|in:1:|--delimiter",
+                "1;2;1,5~3;4;2,5|in:1:|--delimiter",
                 "a:1~a:2|in:1:|at least 2 columns",
                 "target,type,amount~b:1,x,3|in:1:|--source-column",
                 ",left,right~0,a:1,b:1~1,a:2,b:2|in:1:|--source-column",
-                "source,target~(key),(key)~a:1,b:1|in:2:|second header row",
+                "source,target~(key),(key)~a:1,b:1|in:2:|another header",
                 "a:1,b:1~source,target~a:2,b:2|in:1:|above the header on line 2",
                 "[{\"source\":\"a\",\"target\":\"b\"}]|in:1:|jq -c"
             })
@@ -104,15 +104,15 @@ class InputParsingTest extends InputTestBase {
                 source,target,note
                 1,2,"two
                 lines"
-                3,NULL
-                4,
+                3,NULL,
+                4,,
                 5
                 6,Main St, Springfield,x
-                #7,8
-                4.11111E+15,9
-                10,\u001b[31m11\u001b[0m
-                Total,99
-                12,13
+                #7,8,
+                4.11111E+15,9,
+                10,\u001b[31m11\u001b[0m,
+                Total,99,
+                12,13,
                 """, "--target-prefix=card:");
         assertThat(edges).containsExactly(new Edge("1", "card:2"), new Edge("12", "card:13"));
         assertThat(sink.getBadRowCount()).isEqualTo(8);

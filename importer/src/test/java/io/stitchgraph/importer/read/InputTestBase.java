@@ -7,6 +7,7 @@ import io.stitchgraph.client.Edge;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,8 +16,10 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** Runs both passes of an import, and collects the edges and messages. */
+/** Runs the passes of an import, and collects the messages and the edges that it would write. */
 abstract class InputTestBase {
+    static final String LINKS = "--source-column=account --source-prefix=a: --link=card,c: --link=device,d:";
+
     final List<Edge> edges = new ArrayList<>();
     final StringWriter messages = new StringWriter();
 
@@ -26,13 +29,15 @@ abstract class InputTestBase {
     RecordSink parseFiles(List<?> files, String... arguments) throws IOException {
         InputOptions options = CommandLine.populateCommand(new InputOptions(), arguments);
         assertThat(options.findUsageError()).isNull();
-        RecordSink sink = new RecordSink(options, edges::add, new PrintWriter(messages, true), 20);
         try (InputFiles inputs = new InputFiles()) {
             inputs.addArguments(files.stream().map(Object::toString).toList());
-            InputReader.checkInputs(inputs, options);
-            InputReader.readInputs(inputs, options, sink);
+            InputReader.Plan plan = InputReader.checkInputs(inputs, options);
+            inputs.copyPipes();
+            RecordSink checked = plan.checkRows(_ -> _ -> {}, 20, new PrintWriter(messages, true));
+            InputReader.readInputs(
+                    inputs, options, new RecordSink(options, edges::add, new PrintWriter(Writer.nullWriter()), 20));
+            return checked;
         }
-        return sink;
     }
 
     RecordSink parseBytes(byte[] content, String... arguments) throws IOException {
@@ -43,9 +48,21 @@ abstract class InputTestBase {
         return parseBytes(content.getBytes(UTF_8), arguments);
     }
 
-    /** In content, '¶' is a line break. arguments are separated by spaces, and may be null. */
+    /**
+     * In content, '¶' is a line break, and '…' repeats the line before it beyond the top of the file. arguments are
+     * separated by spaces, and may be null. The word LINKS in them stands for that constant.
+     */
     RecordSink parseCase(String content, String arguments) throws IOException {
-        return parseText(content.replace('¶', '\n'), arguments == null ? new String[0] : arguments.split(" "));
+        return parseText(
+                content.replaceAll("([^¶]*¶)…", "$1".repeat(InputText.SAMPLE_LINE_COUNT + 1))
+                        .replace('¶', '\n'),
+                arguments == null
+                        ? new String[0]
+                        : arguments.replace("LINKS", LINKS).split(" "));
+    }
+
+    String formatRecords(RecordSink sink) {
+        return (formatEdges() + " " + String.join(" ", sink.getBans().getBannedNodes())).strip();
     }
 
     Path writeFile(String name, String content) throws IOException {
