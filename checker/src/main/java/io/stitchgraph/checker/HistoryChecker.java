@@ -111,8 +111,7 @@ final class HistoryChecker {
         var oracle = new Oracle(new StoredHistory(finalExport.graph), report);
         ReferenceGraph model = oracle.getReferenceGraph();
         var exchangeChecker = new ExchangeChecker(oracle, report);
-        var majorityChecker =
-                new MajorityChecker(finalExport, model, observedVersions, faults, placementsByMicros, report);
+        var majorityChecker = new MajorityChecker(finalExport, model, faults, placementsByMicros, report);
         var operationChecker = new OperationChecker(oracle, observedVersions, report);
         HistoryFile.readEvents(historyFile, event -> {
             if (event instanceof Exchange exchange && exchange.request().isOperationStep()) {

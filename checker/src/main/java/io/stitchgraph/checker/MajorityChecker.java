@@ -3,7 +3,6 @@ package io.stitchgraph.checker;
 import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.checker.Event.Fault;
 import io.stitchgraph.checker.Request.Purpose;
-import io.stitchgraph.oracle.Edge;
 import io.stitchgraph.oracle.ReferenceGraph;
 import io.stitchgraph.oracle.ReferenceGraph.Component;
 import io.stitchgraph.oracle.Rule;
@@ -18,7 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Checks the requests that began and ended while a fault left a group without a majority on their server's side. */
 final class MajorityChecker {
@@ -29,7 +27,6 @@ final class MajorityChecker {
 
     private final FinalExport finalExport;
     private final ReferenceGraph model;
-    private final VersionTimeline observedVersions;
     private final List<Partition> partitions = new ArrayList<>();
     private final Report report;
     /** For each fault and each shard that was probed although it and the root had a majority: whether a probe succeeded. */
@@ -39,13 +36,11 @@ final class MajorityChecker {
     MajorityChecker(
             FinalExport finalExport,
             ReferenceGraph model,
-            VersionTimeline observedVersions,
             List<Fault> faults,
             NavigableMap<Long, Placement> placementsByMicros,
             Report report) {
         this.finalExport = finalExport;
         this.model = model;
-        this.observedVersions = observedVersions;
         this.report = report;
         for (Fault fault : faults) {
             placementsByMicros.headMap(fault.repairMicros(), true).values().stream()
@@ -121,7 +116,7 @@ final class MajorityChecker {
         }
         String context = "during %s, groups %s (-1 is the root) had no majority".formatted(fault.name(), lostGroups);
         report.addCount("requests that needed a lost majority", 1);
-        if (exchange.succeeded() && !Collections.disjoint(findWrittenGroups(request, fault), lostGroups)) {
+        if (exchange.succeeded() && needsCommitOf(request, lostGroups)) {
             report.addViolation(Rule.DURABILITY, "a write was acknowledged " + context, exchange);
         } else if (exchange.succeeded() && isAfterDelay) {
             report.addViolation(Rule.REFUSAL, "a read or check succeeded " + context, exchange);
@@ -137,25 +132,20 @@ final class MajorityChecker {
     }
 
     /**
-     * Returns the groups that must commit or confirm the request. Its check is a read, which may succeed for another 2 s.
-     * So is an edge of a version that a client had seen before the fault.
+     * Returns true if request is a write that no remaining groups can commit. Any shard may log edges, so their keys and the
+     * check are reads, which may succeed for another 2 s.
      */
-    private Set<Integer> findWrittenGroups(Request request, Fault fault) {
-        var groupIds = new TreeSet<Integer>();
-        if (request.modifiesGraph()) {
-            groupIds.add(Placement.ROOT);
-            long durableVersion = observedVersions.getVersionBefore(fault.activeMicros());
-            Stream<String> keys = request.path().equals(Request.EDGES)
-                    ? request.parseBody()
-                            .path("edges")
-                            .valueStream()
-                            .map(Json::parseEdge)
-                            .filter(edge -> !finalExport.graph.containsEdge(edge, durableVersion))
-                            .map(Edge::source)
-                    : request.listWrittenKeys().stream();
-            keys.map(finalExport.graph::findShardId).filter(Objects::nonNull).forEach(groupIds::add);
+    private boolean needsCommitOf(Request request, Set<Integer> lostGroups) {
+        if (!request.modifiesGraph()) {
+            return false;
         }
-        return groupIds;
+        return lostGroups.contains(Placement.ROOT)
+                || (request.path().equals(Request.EDGES)
+                        ? lostGroups.containsAll(finalExport.shardIds)
+                        : request.listWrittenKeys().stream()
+                                .map(finalExport.graph::findShardId)
+                                .filter(Objects::nonNull)
+                                .anyMatch(lostGroups::contains));
     }
 
     /** Returns a subset of the groups that the request needs, which is exact for probes. */

@@ -203,18 +203,11 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void acceptsRepeatedEdgeBeforeRefusalDelay() throws IOException {
+    void reportsRepeatedEdgeBeforeRefusalDelay() throws IOException {
         addMajorityLoss();
         nowMicros -= 2 * SECOND;
         addExchange(createEdgeWrite("a", "b"), 200, "{'version':4}");
-        assertThat(findViolatedRules()).isEmpty();
-    }
-
-    @Test
-    void reportsRepeatedEdgeAfterRefusalDelay() throws IOException {
-        addMajorityLoss();
-        addExchange(createEdgeWrite("a", "b"), 200, "{'version':4}");
-        assertThat(findViolatedRules()).containsExactly(Rule.REFUSAL);
+        assertThat(findViolatedRules()).containsExactly(Rule.DURABILITY);
     }
 
     @Test

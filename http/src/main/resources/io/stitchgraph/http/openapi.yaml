@@ -18,7 +18,7 @@ paths:
   /v1/edges:
     post:
       operationId: writeEdges
-      summary: Stores edges, and optionally reads nodes at the resulting version. Needs the write role.
+      summary: Stores edges, atomically if they are at most 16, and optionally reads nodes at the resulting version. Needs the write role.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
         - $ref: "#/components/parameters/allowPlaceholders"
@@ -183,7 +183,7 @@ paths:
       parameters:
         - name: content
           in: query
-          description: "`salvage` needs `shard`, and streams every edge and ban that a suspended shard still has, whatever its version."
+          description: "`salvage` needs `shard`, and streams every edge and ban of that shard that a suspended cluster still has, whatever its version."
           schema: { type: string, enum: [graph, components, salvage], default: graph }
         - $ref: "#/components/parameters/shard"
         - $ref: "#/components/parameters/version"

@@ -22,7 +22,10 @@ final class EdgeWriteChecker {
         this.findings = findings;
     }
 
-    /** A removal can take an edge of a large write before the write has ended. A small one is whole at its version. */
+    /**
+     * A removal can take an edge of a large write before the write has ended. A small one is whole at its version, and
+     * explains an edge only in a version that has all of its edges.
+     */
     void checkWrite(List<Edge> edges, Outcome outcome, Object evidence) {
         long presentVersion = edges.size() <= MAX_ATOMIC_EDGE_COUNT
                 ? outcome.version()
@@ -31,7 +34,10 @@ final class EdgeWriteChecker {
             List<Lifetime> lifetimes = history.getLifetimes(edge);
             for (Lifetime lifetime : lifetimes) {
                 if (lifetime.firstVersion() > outcome.priorObservedVersion()
-                        && canReach(edge, outcome, lifetime.firstVersion())) {
+                        && canReach(edge, outcome, lifetime.firstVersion())
+                        && (edges.size() > MAX_ATOMIC_EDGE_COUNT
+                                || findAbsentEdge(edges, lifetime.firstVersion())
+                                        .isEmpty())) {
                     explainedAdditions.add(new Addition(edge, lifetime.firstVersion()));
                 }
             }
@@ -90,10 +96,7 @@ final class EdgeWriteChecker {
         };
         boolean isDone = load.state() == BulkLoad.State.DONE;
         for (long version : versions) {
-            Optional<Edge> absentEdge = load.edges().stream()
-                    .filter(edge -> !history.getExport(version).containsEdge(edge, version)
-                            && !history.isBlocked(edge, version, version))
-                    .findFirst();
+            Optional<Edge> absentEdge = findAbsentEdge(load.edges(), version);
             if (absentEdge.isPresent() && isDone) {
                 findings.addViolation(
                         Rule.DURABILITY,
@@ -107,6 +110,13 @@ final class EdgeWriteChecker {
         }
     }
 
+    private Optional<Edge> findAbsentEdge(List<Edge> edges, long version) {
+        return edges.stream()
+                .filter(edge -> !history.getExport(version).containsEdge(edge, version)
+                        && !history.isBlocked(edge, version, version))
+                .findFirst();
+    }
+
     void checkUnexplainedEdges() {
         history.getLifetimes().forEach((edge, lifetimes) -> {
             for (Lifetime lifetime : lifetimes) {
@@ -118,7 +128,8 @@ final class EdgeWriteChecker {
                     findings.addViolation(
                             Rule.EXACTNESS,
                             "this edge was not sent in a valid request before version=" + version
-                                    + " was visible and after its last removal began, nor by a complete load of that version",
+                                    + " was visible and after its last removal began, nor by a complete load of that version."
+                                    + " A request of up to 16 edges counts only if that version has all of them",
                             edge);
                 }
             }

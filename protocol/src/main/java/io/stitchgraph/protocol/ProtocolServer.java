@@ -234,6 +234,14 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         return unverified.size();
     }
 
+    @Override
+    public boolean acceptsWrites(int shardId) {
+        ShardReplica shard = findServingShard(shardId);
+        return shard != null
+                && shard.getReplica().getLeaderId() != Replica.NO_LEADER
+                && shard.getReplica().hasMajorityContact();
+    }
+
     private void registerHandlers() {
         RootRoutes.registerHandlers(messageRouter, replicas::getRoot);
         ShardRoutes.registerHandlers(messageRouter, this::findServingShard);

@@ -183,7 +183,7 @@ class ForcedVerificationTest {
             assertThat(exportVersion).isBetween(1L, rootVersion);
             assertThat(countExportedEdges(script, gatewayId, null, exportVersion))
                     .isEqualTo(exportVersion);
-            assertThat(SalvageTest.readSalvage(script, gatewayId, new ReadMode.Pinned(exportVersion))
+            assertThat(SalvageTest.readSalvage(script, gatewayId, 0, new ReadMode.Pinned(exportVersion))
                             .sources())
                     .hasSizeGreaterThan(EDGE_COUNT)
                     .contains(script.findKey("lost0", 0));
@@ -203,7 +203,7 @@ class ForcedVerificationTest {
 
         assertThat(checkRootIsSuspended(script, gatewayId)).isZero();
         assertThat(script.cluster.describeServers()).contains("export each shard with content=salvage");
-        assertThat(SalvageTest.readSalvage(script, gatewayId, new ReadMode.Pinned(0))
+        assertThat(SalvageTest.readSalvage(script, gatewayId, 0, new ReadMode.Pinned(0))
                         .sources())
                 .hasSize(EDGE_COUNT);
     }

@@ -81,6 +81,19 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsPaymentWhoseEdgesDoNotAppearInOneVersion() {
+        history.edgeWrites()
+                .add(new EdgeWrite(
+                        List.of(createEdge("p", "q"), createEdge("q", "r")), createOutcome(4, UNACKNOWLEDGED)));
+        edges.add(new StoredEdge(createEdge("p", "q"), 5));
+        assertViolation("only if that version has all of them");
+        edges.add(new StoredEdge(createEdge("q", "r"), 6));
+        assertViolation("only if that version has all of them");
+        edges.add(new StoredEdge(edges.removeLast().edge(), 5));
+        checkHistory();
+    }
+
+    @Test
     void reportsLoadWithMissingEdge() {
         addLoad(BulkLoad.State.DONE, 5);
         edges.add(new StoredEdge(createEdge("p", "q"), 5));

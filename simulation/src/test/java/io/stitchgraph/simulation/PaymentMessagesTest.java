@@ -13,11 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The calls between servers that a payment causes in a cluster with relays. The gateway leads shard 0. */
+/** The calls between servers that a payment causes in a cluster with relays. The gateway hosts no shard. */
 final class PaymentMessagesTest {
     private static final int SERVER_COUNT = 12;
     private static final long TIMEOUT_MILLIS = 5000;
@@ -28,15 +27,14 @@ final class PaymentMessagesTest {
         }
     }
 
-    private final ScriptedCluster script = new ScriptedCluster(1, SERVER_COUNT, SERVER_COUNT, 4, 256);
-    private final int gatewayId = script.getLeaderId(0);
-    private final int remoteShardId = findShardOutside(List.of(gatewayId));
-    private final int remoteLeaderId = script.getLeaderId(remoteShardId);
-    private final String localAccount = script.findKey("account", 0);
-    private final String localCard = script.findKey("card", 0);
-    private final String remoteAccount = script.findKey("account", remoteShardId);
-    private final TextEdge localEdge = new TextEdge(localAccount, localCard, "link");
-    private final TextEdge remoteEdge = new TextEdge(remoteAccount, localCard, "link");
+    private final ScriptedCluster script = new ScriptedCluster(1, SERVER_COUNT, 2, 4, 256);
+    private final int gatewayId = script.findServerOutside(0);
+    private final int leaderId = script.getLeaderId(0);
+    private final String firstAccount = script.findKey("account", 0);
+    private final String card = script.findKey("card", 0);
+    private final String secondAccount = script.findKey("account", 1);
+    private final TextEdge firstEdge = new TextEdge(firstAccount, card, "link");
+    private final TextEdge secondEdge = new TextEdge(secondAccount, card, "link");
     private final List<Sent> sentMessages = new ArrayList<>();
     private Predicate<Sent> isDropped = _ -> false;
 
@@ -62,10 +60,10 @@ final class PaymentMessagesTest {
 
     @Test
     void sendsEdgesOnceToASlowLeader() {
-        script.getFollowerIds(remoteShardId)
-                .forEach(id -> script.cluster.getNetwork().setLinkDelay(id, remoteLeaderId, Duration.ofMillis(250)));
+        script.getFollowerIds(0)
+                .forEach(id -> script.cluster.getNetwork().setLinkDelay(id, leaderId, Duration.ofMillis(250)));
 
-        assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
+        assertThat(writePayment(card, firstEdge, secondEdge).size()).isEqualTo(3);
 
         assertThat(sentMessages)
                 .filteredOn(sent -> sent.isCall(GroupRequest.Append.class))
@@ -78,7 +76,7 @@ final class PaymentMessagesTest {
         isDropped = sent -> sent.isCall(GroupRequest.Append.class)
                 && listCallerIds(GroupRequest.Probe.class).isEmpty();
 
-        assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
+        assertThat(writePayment(card, firstEdge, secondEdge).size()).isEqualTo(3);
 
         assertThat(sentMessages)
                 .filteredOn(sent -> sent.isCall(GroupRequest.Append.class))
@@ -104,12 +102,5 @@ final class PaymentMessagesTest {
                 .filter(sent -> sent.isCall(operationClass))
                 .map(Sent::senderId)
                 .toList();
-    }
-
-    private int findShardOutside(List<Integer> serverIds) {
-        return IntStream.range(0, SERVER_COUNT)
-                .filter(shardId -> script.getReplicaIds(shardId).stream().noneMatch(serverIds::contains))
-                .findFirst()
-                .orElseThrow();
     }
 }

@@ -65,10 +65,10 @@ class SalvageTest {
         script.getServer(survivorId).losePower();
         loseWrite(survivorId, Duration.ofSeconds(3));
 
-        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
         restartServers(script, script.getReplicaIds(0));
         script.runFor(Duration.ofSeconds(3));
-        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
     }
 
     @Test
@@ -81,7 +81,7 @@ class SalvageTest {
         script.getServer(survivorId).losePower();
         loseWrite(survivorId, Duration.ofSeconds(3));
 
-        assertThat(readChunks(script, gatewayId, ReadMode.FRESH))
+        assertThat(readChunks(script, gatewayId, 0, ReadMode.FRESH))
                 .flatMap(ExportChunk::banChanges)
                 .map(change -> new String(change.node(), UTF_8))
                 .containsExactly(script.findKey("early", 0), script.findKey("last", 0));
@@ -98,7 +98,7 @@ class SalvageTest {
         writeBan("account", true);
         loseWrite(survivorId, Duration.ZERO);
 
-        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
     }
 
     /** The survivor installs a checkpoint, or takes one, that covers its last outcome. */
@@ -120,7 +120,7 @@ class SalvageTest {
         assertThat(export.getAnswer().edges()).hasSameSizeAs(expected.sources());
         var laterExport = new ChunkedExport(script.client, gatewayId, 0, new ReadMode.Pinned(version + 1));
         assertThat(laterExport.waitForLastCall().describeFailure()).contains("lost acknowledged writes");
-        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
     }
 
     @Test
@@ -136,7 +136,7 @@ class SalvageTest {
         script.runFor(Duration.ofSeconds(3));
 
         assertThat(script.cluster.describeServers()).contains("shard 0 lacks the labels after");
-        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
     }
 
     /** The survivor stops after the upload. Without a delay, the root still has the activation, whose chunks are lost. */
@@ -147,9 +147,9 @@ class SalvageTest {
         long loadVersion = finishLoadWithout(survivorId);
         loseWrite(survivorId, Duration.ofSeconds(delaySeconds));
 
-        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
         if (delaySeconds > 0) {
-            assertThat(readChunks(script, gatewayId, ReadMode.FRESH))
+            assertThat(readChunks(script, gatewayId, 0, ReadMode.FRESH))
                     .allMatch(chunk -> chunk.findMaxVersion() < loadVersion);
         }
     }
@@ -169,7 +169,7 @@ class SalvageTest {
         }
         loseWrite(survivorId, Duration.ofSeconds(3));
 
-        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
     }
 
     /** With a delay, the survivor's log has the outcome, but its labels still lack the node. */
@@ -187,7 +187,7 @@ class SalvageTest {
         script.getServer(survivorId).losePower();
         loseWrite(survivorId, Duration.ofSeconds(3));
 
-        assertThat(readChunks(script, gatewayId, ReadMode.FRESH))
+        assertThat(readChunks(script, gatewayId, 0, ReadMode.FRESH))
                 .flatMap(ExportChunk::bareNodes)
                 .hasSize(1);
     }
@@ -195,13 +195,13 @@ class SalvageTest {
     @Test
     void refusesShardThatAcceptsWrites() {
         startCluster(1);
-        assertThat(startSalvage(script, gatewayId, ReadMode.FRESH).describeFailure())
+        assertThat(startSalvage(script, gatewayId, 0, ReadMode.FRESH).describeFailure())
                 .contains("INVALID_ARGUMENT", "shard=0 accepts writes");
     }
 
-    private static List<ExportChunk> readChunks(ScriptedCluster script, int gatewayId, ReadMode mode) {
-        List<ExportChunk> chunks =
-                new ArrayList<>(List.of(startSalvage(script, gatewayId, mode).getResult()));
+    private static List<ExportChunk> readChunks(ScriptedCluster script, int gatewayId, int shardId, ReadMode mode) {
+        List<ExportChunk> chunks = new ArrayList<>(
+                List.of(startSalvage(script, gatewayId, shardId, mode).getResult()));
         while (chunks.getLast().next() != null) {
             ExportChunk.Position next = chunks.getLast().next();
             Call<ExportChunk> call = script.client.sendCall(
@@ -214,8 +214,8 @@ class SalvageTest {
         return chunks;
     }
 
-    static Content readSalvage(ScriptedCluster script, int gatewayId, ReadMode mode) {
-        List<ExportChunk> chunks = readChunks(script, gatewayId, mode);
+    static Content readSalvage(ScriptedCluster script, int gatewayId, int shardId, ReadMode mode) {
+        List<ExportChunk> chunks = readChunks(script, gatewayId, shardId, mode);
         var content = new Content(new HashSet<>(), new HashMap<>());
         chunks.stream()
                 .flatMap(chunk -> chunk.edges().stream())
@@ -228,12 +228,12 @@ class SalvageTest {
         return content;
     }
 
-    private static Call<ExportChunk> startSalvage(ScriptedCluster script, int gatewayId, ReadMode mode) {
+    private static Call<ExportChunk> startSalvage(ScriptedCluster script, int gatewayId, int shardId, ReadMode mode) {
         return script.client.waitForCall(script.client.sendUncheckedCall(
                 "salvage",
                 gatewayId,
                 TIMEOUT_MILLIS,
-                (service, callback) -> service.startSalvage(0, mode, TIMEOUT_MILLIS, callback)));
+                (service, callback) -> service.startSalvage(shardId, mode, TIMEOUT_MILLIS, callback)));
     }
 
     private void startCluster(long seed) {

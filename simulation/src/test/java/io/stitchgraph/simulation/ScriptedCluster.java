@@ -11,8 +11,11 @@ import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.assertj.core.util.introspection.FieldSupport;
 
 /** A ready cluster with tiny limits, for scripted faults. {@link #recoverAndAudit} applies the simulation's oracle. */
@@ -77,12 +80,18 @@ final class ScriptedCluster {
         return getReplicaIds(groupId).stream().filter(id -> id != leaderId).toList();
     }
 
-    /** Returns the lowest id of a server without a replica of groupId. */
+    /**
+     * Returns the lowest id of a server without a replica of groupId. For a shard it prefers one without any, whose writes
+     * are logged by the shard of their source.
+     */
     int findServerOutside(int groupId) {
         List<Integer> replicaIds = getReplicaIds(groupId);
+        Set<Integer> hostIds = cluster.getStatuses().getFirst().shards().stream()
+                .flatMap(shard -> shard.replicas().stream())
+                .collect(Collectors.toSet());
         return cluster.getServerIds().stream()
                 .filter(id -> !replicaIds.contains(id))
-                .findFirst()
+                .min(Comparator.comparing(id -> groupId != ROOT && hostIds.contains(id)))
                 .orElseThrow();
     }
 

@@ -46,6 +46,8 @@ class SimulationTest {
                         "stops_in_label_restore",
                         "stops_in_archive_fetch",
                         "stops_in_checkpoint_download",
+                        "stops_in_handover_at_origin",
+                        "stops_in_handover_at_destination",
                         "stops_in_upload",
                         "stops_in_labeling",
                         "damage_in_snapshot_write")

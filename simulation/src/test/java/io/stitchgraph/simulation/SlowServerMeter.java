@@ -82,7 +82,7 @@ public final class SlowServerMeter {
                         .filter(status -> status.gauges().get("slow") == 0)
                         .map(ServerStatus::serverId)
                         .toList();
-                meter.setFilterwayIds(gatewayIds);
+                meter.setGatewayIds(gatewayIds);
                 cluster.getScheduler().runFor(STEP);
             }
             System.out.printf(

@@ -38,6 +38,9 @@ public final class TrafficMeter {
     /** An idle edge store writes its edges to run files, and only there are repeats found. */
     private static final Duration FLUSH_DELAY = Duration.ofSeconds(21);
 
+    /** The frames that ship the preloaded edges belong to no measurement. */
+    private static final Duration SHIPPING_DELAY = Duration.ofSeconds(1);
+
     private static final long TIMEOUT_MILLIS = 5000;
     private static final int PRELOAD_REQUEST_COUNT = 200;
     private static final int PRELOAD_REQUEST_PAYMENTS = 400;
@@ -86,6 +89,7 @@ public final class TrafficMeter {
             sendWrite(PRELOAD_REQUEST_PAYMENTS);
             cluster.getScheduler().runFor(Duration.ofMillis(5));
         }
+        cluster.getScheduler().runFor(SHIPPING_DELAY);
     }
 
     public static void main(String[] arguments) {
@@ -105,7 +109,7 @@ public final class TrafficMeter {
     }
 
     /** Sets the servers that receive requests. Initially all do. */
-    void setFilterwayIds(List<Integer> serverIds) {
+    void setGatewayIds(List<Integer> serverIds) {
         gatewayIds = serverIds;
     }
 

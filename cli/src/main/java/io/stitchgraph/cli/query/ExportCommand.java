@@ -65,9 +65,8 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--content",
             paramLabel = "CONTENT",
-            description =
-                    "graph (the default), which 'import' restores; components; or salvage, every edge and ban that a"
-                            + " suspended --shard still has.")
+            description = "graph (the default), which 'import' restores; components; or salvage, every edge and ban of"
+                    + " --shard that a suspended cluster still has.")
     private Content content = Content.GRAPH;
 
     @Option(

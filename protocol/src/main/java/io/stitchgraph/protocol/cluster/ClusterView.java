@@ -345,7 +345,8 @@ public final class ClusterView {
 
     /** Returns true if any group is waiting or read-only after a recovery. */
     public boolean hasSuspendedGroup(long nowNanos) {
-        return suspensions.keySet().stream().anyMatch(groupId -> findSuspensionReason(groupId, nowNanos) != null);
+        return !suspensions.isEmpty()
+                && suspensions.keySet().stream().anyMatch(groupId -> findSuspensionReason(groupId, nowNanos) != null);
     }
 
     public StreamMessage.Metadata getMetadata() {

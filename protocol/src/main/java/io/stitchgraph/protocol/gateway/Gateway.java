@@ -85,6 +85,9 @@ public final class Gateway implements GraphService {
         void bootstrapServer(Callback<Integer> callback);
 
         int forceVerification();
+
+        /** Returns true if this server has a replica of shardId that is in contact with a leader and a majority. */
+        boolean acceptsWrites(int shardId);
     }
 
     private final ServerContext context;
@@ -116,7 +119,7 @@ public final class Gateway implements GraphService {
                 new BulkQueue(context, checks, Long.MAX_VALUE),
                 new BulkQueue(context, checks, READ_WINDOW_COST));
         listings = new Listings(services);
-        writes = new Writes(services);
+        writes = new Writes(services, administration::acceptsWrites);
         stageCalls = new StageCalls(context, dispatcher);
         operations = new OperationCalls(services);
         reads = new Admission(context, "reads");

@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Resolved writes from one gateway to one shard: either edges or one request's bans.
+ * Resolved writes from one gateway for one shard's log: either edges or one request's bans.
  *
  * @param resolvedVersion the oldest version at which a fact in the batch was read, or {@link #NO_LOOKUPS}
  * @param changes the {@code GraphChanges} records that the root must see

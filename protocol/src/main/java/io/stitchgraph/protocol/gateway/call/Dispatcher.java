@@ -302,10 +302,13 @@ public final class Dispatcher implements GroupCaller {
         if (pending.call.isAbandoned()) {
             pendingCalls.remove(pending.request.callId());
         } else if (nowNanos - pending.progressNanos > limitNanos && pending.attemptCount > hosts.size()) {
+            String reason = describeUnavailable(pending.awaitedGroupId);
             if (pending.awaitedGroupId == groupId) {
                 unavailableNanos.put(groupId, Long.valueOf(nowNanos));
+            } else {
+                reason = "some edges have not reached their shard, because " + reason;
             }
-            failCall(pending, ErrorCode.UNAVAILABLE, describeUnavailable(pending.awaitedGroupId));
+            failCall(pending, ErrorCode.UNAVAILABLE, reason);
         } else if (pending.isForLeader) {
             // A leader that has gone silent cannot redirect, so every other attempt asks another replica.
             int leaderId = context.view().getLeader(groupId);

@@ -15,8 +15,10 @@ import io.stitchgraph.protocol.gateway.read.NodeReader;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +26,68 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A {@link Resolution} reads the labels and summaries of their keys.
- *   <li>{@link Appends} sends them to their shards' leaders. Edges that expire return to step 1.
+ *   <li>{@link Appends} sends them to the leader of one shard, whatever their keys. Edges that expire return to step 1.
  *   <li>The check starts from the results of step 1 while the edges commit, and ends at their version.
  * </ol>
  */
-final class EdgeWrite extends Request<Components> implements Appends.Listener {
-    /** A larger write is a batch. Reading ahead for each of its edges would cost more than it saves. */
+final class EdgeWrite extends Request<Components> {
+    /**
+     * A write of up to this many edges is one {@link Part}, and so is atomic. A larger one is a batch, for whose edges
+     * reading ahead would cost more than it saves.
+     */
     private static final int MAX_PAYMENT_EDGES = 16;
+
+    private final class Part implements Appends.Part {
+        private final int[] edgeIndexes;
+        private final Resolution lookups;
+        private final int defaultShardId;
+
+        Part(int[] edgeIndexes, Resolution lookups, int defaultShardId) {
+            this.edgeIndexes = edgeIndexes;
+            this.lookups = lookups;
+            this.defaultShardId = defaultShardId;
+        }
+
+        @Override
+        public Request<?> getRequest() {
+            return EdgeWrite.this;
+        }
+
+        @Override
+        public int getDefaultShardId() {
+            return defaultShardId;
+        }
+
+        @Override
+        public boolean hasKeyOf(int shardId) {
+            return IntStream.of(edgeIndexes)
+                    .flatMap(edge -> IntStream.of(keys.getSource(edge), keys.getTarget(edge)))
+                    .anyMatch(key -> services.context().partitioner().getShard(keys.getHash(key)) == shardId);
+        }
+
+        @Override
+        public void addEdges(WriteBatchBuilder builder) {
+            for (int edge : edgeIndexes) {
+                builder.addEdge(
+                        edges.get(edge),
+                        lookups.getPairFacts(keys.getSource(edge)),
+                        lookups.getPairFacts(keys.getTarget(edge)));
+            }
+        }
+
+        @Override
+        public void handleStored(long storedVersion) {
+            version = Math.max(version, storedVersion);
+            finishPart();
+        }
+
+        @Override
+        public void handleExpired(long minVersion) {
+            at = new Lookups.At(Math.max(at.version(), minVersion), true);
+            roundEdges.addElements(roundEdges.size(), edgeIndexes);
+            finishPart();
+        }
+    }
 
     private final Services services;
     private final Appends appends;
@@ -45,7 +102,7 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener {
     private Lookups.At at = Lookups.At.ANY_VERSION;
     private @Nullable Resolution resolution;
     private boolean hasStartedCheck;
-    private int pendingEdgeCount;
+    private int pendingPartCount;
     private long version;
 
     EdgeWrite(
@@ -74,24 +131,6 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener {
         resolveEdges();
     }
 
-    @Override
-    public Request<?> getRequest() {
-        return this;
-    }
-
-    @Override
-    public void handleStored(long storedVersion) {
-        version = Math.max(version, storedVersion);
-        finishEdge();
-    }
-
-    @Override
-    public void handleExpired(int edge, long minVersion) {
-        at = new Lookups.At(Math.max(at.version(), minVersion), true);
-        roundEdges.add(edge);
-        finishEdge();
-    }
-
     private void resolveEdges() {
         timer.startStep(TimedStep.LOOKUP);
         boolean isPayment = edges.size() <= MAX_PAYMENT_EDGES && !checkKeys.isEmpty();
@@ -102,13 +141,13 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener {
     private void appendEdges() {
         timer.startStep(TimedStep.COMMIT);
         Resolution facts = Objects.requireNonNull(resolution);
-        pendingEdgeCount = roundEdges.size();
-        for (int index = 0; index < roundEdges.size(); index++) {
-            int edge = roundEdges.getInt(index);
-            int source = keys.getSource(edge);
-            int shardId = services.context().partitioner().getShard(keys.getHash(source));
-            LookupResult target = facts.getPairFacts(keys.getTarget(edge));
-            appends.appendEdge(shardId, edges.get(edge), facts.getPairFacts(source), target, this, edge);
+        int defaultShardId = appends.getSelector().findDefaultShard(keys, edges.size());
+        int shardId = appends.getSelector().selectShard(defaultShardId);
+        for (int start = 0; start < roundEdges.size(); start += MAX_PAYMENT_EDGES) {
+            int[] edgeIndexes = Arrays.copyOfRange(
+                    roundEdges.elements(), start, Math.min(start + MAX_PAYMENT_EDGES, roundEdges.size()));
+            pendingPartCount++;
+            appends.addPart(shardId, new Part(edgeIndexes, facts, defaultShardId));
         }
         roundEdges.clear();
         facts.runWhenComplete(this::startCheck);
@@ -127,8 +166,8 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener {
         }
     }
 
-    private void finishEdge() {
-        if (--pendingEdgeCount > 0) {
+    private void finishPart() {
+        if (--pendingPartCount > 0) {
             return;
         }
         startCheck();

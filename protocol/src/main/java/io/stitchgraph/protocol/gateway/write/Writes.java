@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -44,10 +45,11 @@ public final class Writes {
     private final Admission checks;
     private final Admission batches;
 
-    public Writes(Services services) {
+    /** acceptsWrites tests whether this server's replica of a shard is in contact with a leader and a majority. */
+    public Writes(Services services, IntPredicate acceptsWrites) {
         this.services = services;
         context = services.context();
-        appends = new Appends(context, services.dispatcher());
+        appends = new Appends(context, services.dispatcher(), new LogSelector(context, acceptsWrites));
         checks = new Admission(context, "writes");
         batches = new Admission(context, "writes");
     }
