@@ -125,6 +125,8 @@ A slow disk went unnoticed until a restart made it part of the majority. Both no
 | Report every link, and find the slow end at the root | Not built. The report grows with the zones. |
 | Report the round trip to the nearest zones that make a majority | Chosen. It is what a leader there would wait for, and only the slow zone sees it rise. |
 
+At first every server probed the other zones, which added 40 frames a second to each. Five servers of each zone give as good a median.
+
 The limit of a third of the servers would have left part of a zone in service among 5 or 10 servers, so a zone is avoided whole.
 `AvoidedServerTest` gives the late traffic in virtual time, for a round trip that grows by 30 ms:
 

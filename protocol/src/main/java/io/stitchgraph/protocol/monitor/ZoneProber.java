@@ -20,6 +20,9 @@ final class ZoneProber {
     private static final long WINDOW_NANOS = 2000 * MILLISECOND;
     private static final int MAX_ZONE_COUNT = 4;
 
+    /** The median of this many servers judges a zone, so its further servers send no probes. */
+    private static final int MAX_PROBER_COUNT = 5;
+
     /** The median of this many samples follows a change within 0.3 s among three zones, and ignores two outliers. */
     private static final int SAMPLE_COUNT = 5;
 
@@ -97,7 +100,7 @@ final class ZoneProber {
                     .map(ServerAddress::id)
                     .toList()
                     .indexOf(context.serverId());
-            if (rank >= 0) {
+            if (rank >= 0 && rank < MAX_PROBER_COUNT) {
                 Collections.rotate(zones, -zoneIndex);
                 return zones.stream()
                         .skip(1)
