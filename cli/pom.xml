@@ -68,6 +68,7 @@
               <includes>
                 <include>io/stitchgraph/cli/*.class</include>
                 <include>io/stitchgraph/cli/cluster/ServerCommand.class</include>
+                <include>io/stitchgraph/cli/cluster/MigrationOptions.class</include>
                 <include>simplelogger.properties</include>
               </includes>
               <archive>

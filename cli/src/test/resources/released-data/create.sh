@@ -31,8 +31,8 @@ post_json() { curl -fsS "$url/v1/$1" -H 'Content-Type: application/json' -d "$2"
 # Line i of answers.jsonl has the answer to the edge from node:i-1 to node:i. node:100 is banned from 101 to 200.
 for index in $(seq 300); do
     post_json edges '{"edges": [{"source": "node:'$((index - 1))'", "target": "node:'"$index"'"}], "check": ["node:0"]}'
-    [[ $index != 100 ]] || post_json bans '{"nodes": ["node:100"], "banned": true}' >/dev/null
-    [[ $index != 200 ]] || post_json bans '{"nodes": ["node:100"], "banned": false}' >/dev/null
+    [[ $index != 100 ]] || version=$(post_json bans '{"nodes": ["node:100"], "banned": true}' | tr -dc 0-9)
+    [[ $index != 200 ]] || post_json bans '{"nodes": ["node:100"], "banned": false, "basedOnVersion": '"$version"'}' >/dev/null
 done >answers.jsonl
 kill -9 "$server_pid"
 wait "$server_pid" || true

@@ -1005,6 +1005,7 @@ components:
         - ready
         - release
         - version
+        - clusterVersion
         - oldestVersion
         - root
         - shards
@@ -1020,6 +1021,7 @@ components:
         restartBlocker: { type: [string, "null"], description: "Why stopping this server now would stop a group." }
         version: { $ref: "#/components/schemas/Version" }
         release: { type: string }
+        clusterVersion: { type: integer, minimum: 0, description: "Decides the formats that servers write. 0 until this server has heard it from the root." }
         oldestVersion: { $ref: "#/components/schemas/Version" }
         writeRefusal: { type: [string, "null"], description: "Why writes fail: lack of disk or memory, or stalled disks." }
         root: { $ref: "#/components/schemas/RootGroup" }

@@ -226,6 +226,7 @@ class FakeGraphService implements GraphService {
                 restartBlocker,
                 version,
                 0,
+                6,
                 1,
                 replicas.stream()
                         .map(id -> new ServerAddress(

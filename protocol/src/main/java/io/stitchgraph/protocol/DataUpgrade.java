@@ -11,14 +11,17 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.upgrade.StampStore;
 import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.storage.history.DeltaBlock;
 import io.stitchgraph.storage.history.DeltaHistory;
 import java.util.function.Predicate;
 
 /**
- * Binds the files of release 0.3.0 to their cluster, server and group, at the first start on a data directory. The file
+ * Prepares a data directory at its first start. A new one gets its stamp before any other entry, and an old one is closed to the
+ * release that wrote it. The files of release 0.3.0 are bound to their cluster, server and group. The file
  * {@code bound} then marks the directory, so that an unbound file which appears later is not adopted.
  */
 final class DataUpgrade {
@@ -28,11 +31,24 @@ final class DataUpgrade {
     private DataUpgrade() {}
 
     /** Blocks. Each step is atomic and leaves bound files as they are, so a crash only repeats the upgrade. */
-    static void bindFiles(Platform platform, ClusterSettings settings, int serverId, Placement foundingPlacement) {
+    static void prepareDirectory(
+            Platform platform, ClusterSettings settings, int serverId, Placement foundingPlacement) {
         Directory dataDirectory = platform.dataDirectory();
-        if (dataDirectory.listNames().contains(MARKER_FILE)) {
-            return;
+        var stamps = new StampStore(dataDirectory);
+        if (dataDirectory.listNames().isEmpty()) {
+            stamps.writeStamp(Messenger.FOUNDING_STAMP);
         }
+        if (!dataDirectory.listNames().contains(MARKER_FILE)) {
+            bindFiles(platform, settings, serverId, foundingPlacement);
+        } else if (stamps.readStamp() == Messenger.NO_STAMP) {
+            new PlacementFile(platform, serverId).upgradeFile();
+            ReplicationHost.deleteArchives(platform);
+        }
+    }
+
+    private static void bindFiles(
+            Platform platform, ClusterSettings settings, int serverId, Placement foundingPlacement) {
+        Directory dataDirectory = platform.dataDirectory();
         // This comes first: 0.3.0 refuses the new placement before it opens, and would discard, any other file.
         new PlacementFile(platform, serverId).bindFile(foundingPlacement);
         ReplicationHost.bindFiles(platform, serverId);

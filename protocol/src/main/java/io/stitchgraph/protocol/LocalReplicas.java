@@ -9,7 +9,6 @@ import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.MessageRouter;
-import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.RecoveryEpochsMessage.Announcement;
@@ -19,6 +18,7 @@ import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.protocol.shard.label.LabelResources;
+import io.stitchgraph.protocol.upgrade.LocalData;
 import io.stitchgraph.replication.ElectionHints;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
@@ -51,7 +51,7 @@ import org.slf4j.LoggerFactory;
  * <p>The data directory has {@code placement}, {@code raft/} (the log and checkpoints), {@code history/SHARD/} (the
  * delta histories) and {@code scratch/}, which is emptied at each start.
  */
-final class LocalReplicas {
+final class LocalReplicas implements LocalData {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalReplicas.class);
     static final String HISTORY_DIRECTORY = "history";
     private static final String SCRATCH_DIRECTORY = "scratch";
@@ -70,7 +70,6 @@ final class LocalReplicas {
     private final Map<Integer, Executor> historyWorkers = new HashMap<>();
     private final Map<Integer, String> scratchNames = new HashMap<>();
     private final Map<Integer, ShardReplica> shards = new TreeMap<>();
-    private final ComparisonGate comparisonGate = new ComparisonGate(shards.values());
     /** The names in the history directory at the start. A power loss can leave a history whose log is deleted. */
     private final Set<String> initialHistoryNames;
 
@@ -124,7 +123,8 @@ final class LocalReplicas {
         return labelResources.snapshotLimiter().isJobRunning();
     }
 
-    ReplicationHost getHost() {
+    @Override
+    public ReplicationHost getHost() {
         return host;
     }
 
@@ -139,14 +139,9 @@ final class LocalReplicas {
             new TreeSet<>(host.getStoredGroupIds()).forEach(this::startReplica);
         }
         adoptPlacement(placement);
-        comparisonGate.start();
     }
 
-    /** While the {@link ComparisonGate} is closed, the result only makes the root's audit wait. */
     private RecoveryCheckMessage.Positions getRecoveryPositions() {
-        if (comparisonGate.isClosed()) {
-            return RecoveryCheckMessage.Positions.createUnloaded(shards.keySet());
-        }
         return new RecoveryCheckMessage.Positions(
                 Math.max(
                         context.view().getLatestVersion(),
@@ -155,8 +150,8 @@ final class LocalReplicas {
                 shards.values().stream().map(ShardReplica::getRecoveryPosition).toList());
     }
 
-    @Nullable
-    RootReplica getRoot() {
+    @Override
+    public @Nullable RootReplica getRoot() {
         return root;
     }
 
@@ -174,7 +169,8 @@ final class LocalReplicas {
         return shard == null ? null : shard.getReplica();
     }
 
-    Map<Integer, ShardReplica> getShards() {
+    @Override
+    public Map<Integer, ShardReplica> getShards() {
         return shards;
     }
 
@@ -187,17 +183,14 @@ final class LocalReplicas {
         return newestServerIds.contains(serverId);
     }
 
-    Announcement createAnnouncement() {
+    @Override
+    public Announcement createAnnouncement() {
         return new Announcement(context.view().getRecoveryEpochs(), newestPlacement);
     }
 
-    Attestation createAttestation(int peerId) {
+    Attestation createAttestation() {
         return new Attestation(
-                createAnnouncement(),
-                hasRootQuorum(),
-                host.hasEntries(),
-                host.summarizeLog(Placement.ROOT),
-                comparisonGate.listUnconfirmedShards(peerId));
+                createAnnouncement(), hasRootQuorum(), host.hasEntries(), host.summarizeLog(Placement.ROOT));
     }
 
     /** Returns true while this server is in contact with a root that has a leader and a verified majority. */
@@ -220,10 +213,20 @@ final class LocalReplicas {
     }
 
     /** Returns true once {@link #streamKnownVersions} covers what this server's disk holds. */
-    boolean hasLoadedVersions() {
+    @Override
+    public boolean hasLoadedVersions() {
         return !host.isReplaying(Placement.ROOT)
                 && (root == null || !root.isStitching())
                 && shards.values().stream().allMatch(ShardReplica::hasLoadedLabels);
+    }
+
+    @Override
+    public boolean hasNoData() {
+        return newestPlacement.epoch() == 0
+                && context.view().getRecoveryEpochs().getId() == 0
+                && !host.hasEntries()
+                && hasLoadedVersions()
+                && streamKnownVersions().allMatch(version -> version == 0);
     }
 
     /** Returns the newest version that this process has heard of, and those of which its replicas have a trace. */
@@ -327,8 +330,8 @@ final class LocalReplicas {
     private byte[] encodeRefusal(int peerId) {
         return context.view().getDivergence() != null
                 ? new byte[0]
-                : Messenger.encodeFrame(
-                        Stream.concat(Stream.of(createAttestation(peerId)), releaser.streamGrants(peerId))
+                : context.messenger()
+                        .encodeFrame(Stream.concat(Stream.of(createAttestation()), releaser.streamGrants(peerId))
                                 .toList());
     }
 
@@ -374,7 +377,7 @@ final class LocalReplicas {
 
             @Override
             public boolean mayCampaign() {
-                return !comparisonGate.isClosed();
+                return !context.view().isMigrating();
             }
 
             @Override

@@ -22,7 +22,9 @@ final class PlacementFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(PlacementFile.class);
     private static final int UNBOUND_FORMAT_VERSION = 1;
     private static final int LAST_FORMAT_VERSION_WITHOUT_RECOVERY_EPOCHS = 2;
-    private static final int FORMAT_VERSION = 3;
+
+    /** Has the layout of format 3. Release 0.5.0 refuses it before it opens, and would misread, any other file. */
+    private static final int FORMAT_VERSION = 4;
 
     private final Directory directory;
     private final long binding;
@@ -62,6 +64,15 @@ final class PlacementFile {
             content = new Announcement(RecoveryEpochs.INITIAL, foundingPlacement);
         }
         writeContent(content);
+    }
+
+    /** Rewrites an intact file in the current format. */
+    void upgradeFile() {
+        try {
+            writeContent(readStored(/* acceptsUnbound= */ false));
+        } catch (CorruptDataException _) {
+            // The start reports the damage, and the scrubber rewrites the file.
+        }
     }
 
     /** Rewrites the file unless it is intact and has the epoch and the history of expected. Returns whether it did. */

@@ -45,6 +45,7 @@ import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.protocol.root.RootRoutes;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.protocol.shard.ShardRoutes;
+import io.stitchgraph.protocol.upgrade.Migration;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.host.ReplicationHost;
@@ -70,6 +71,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final Gateway gateway;
     private final LocalReplicas replicas;
     private final RecoveryEpochsFilter recoveryEpochsFilter;
+    private final Migration migration;
     private final ServerMonitor monitor;
     private final CatchUpBarrier catchUpBarrier;
     private final JobRunner jobs;
@@ -79,7 +81,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         router = new FrameRouter(serverId, basePlatform.loop(), basePlatform.network(), this::getTimeouts);
         Platform platform = basePlatform.withNetwork(router);
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
-        DataUpgrade.bindFiles(platform, settings, serverId, foundingPlacement);
+        DataUpgrade.prepareDirectory(platform, settings, serverId, foundingPlacement);
         messenger = new Messenger(serverId, platform.loop(), platform.network(), messageRouter::handleMessage);
         Announcement stored = new PlacementFile(platform, serverId).readContent(foundingPlacement);
         context = new ServerContext(
@@ -99,6 +101,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink, gateway.getGroupCaller());
+        migration = new Migration(context, replicas, gateway.getOperations());
         recoveryEpochsFilter = new RecoveryEpochsFilter(context, replicas);
         messenger.setFilter(recoveryEpochsFilter);
         catchUpBarrier = new CatchUpBarrier(context, replicas.getShards().values());
@@ -137,7 +140,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     /** Returns the servers of the stored placement. Blocks. Call it before {@link #start}. */
     public static List<ServerAddress> readServers(Platform platform, ClusterSettings settings, int serverId) {
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
-        DataUpgrade.bindFiles(platform, settings, serverId, foundingPlacement);
+        DataUpgrade.prepareDirectory(platform, settings, serverId, foundingPlacement);
         return new PlacementFile(platform, serverId)
                 .readContent(foundingPlacement)
                 .placement()
@@ -176,6 +179,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     /** Sets the zones that are far from the others by design, and so count as no fault. */
     public void setDistantZones(Set<String> zones) {
         monitor.getSpeedMonitor().setDistantZones(zones);
+    }
+
+    /** Lets the migration of data from release 0.5.0 or earlier finish without serverIds. It has no effect afterwards. */
+    public void excludeFromMigration(List<Integer> serverIds) {
+        migration.excludeServers(serverIds);
     }
 
     /** Returns the progress since {@link #setDraining}. */
@@ -228,7 +236,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 .getPlacement()
                 .streamGroupIds()
                 .mapToObj(replicas::findReplica)
-                .filter(replica -> replica != null && !replica.isVerified())
+                .filter(replica -> replica != null
+                        && !replica.isVerified()
+                        && !context.view().isMigrating())
                 .toList();
         unverified.forEach(Replica::forceVerification);
         return unverified.size();
@@ -247,6 +257,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         ShardRoutes.registerHandlers(messageRouter, this::findServingShard);
         gateway.registerHandlers(messageRouter);
         replicas.registerHandlers(messageRouter);
+        migration.registerHandlers(messageRouter);
         rootLink.registerHandlers(messageRouter);
         messageRouter.addHandler(CallRequest.class, this::handleCall);
         messageRouter.addHandler(Message.Replication.class, this::handleReplication);
@@ -300,15 +311,14 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         replicas.getShards().values().forEach(ShardReplica::handleRootRouteChange);
     }
 
-    /** Peers of the same history would wait for the longer log that a diverged server reports, and never passes on. */
     private void sendReplication(int destinationId, ByteWriter payload) {
-        if (!isSuspended() && !context.view().isPermanentlyDiverged()) {
+        if (!isSuspended()) {
             messenger.sendReplication(destinationId, payload);
         }
     }
 
     private @Nullable ShardReplica findServingShard(int shardId) {
-        return isSuspended() ? null : replicas.getShard(shardId);
+        return isSuspended() || context.view().isMigrating() ? null : replicas.getShard(shardId);
     }
 
     private Timeouts getTimeouts() {

@@ -4,7 +4,6 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
@@ -54,9 +53,6 @@ final class RecoveryEpochsFilter implements Messenger.Filter {
     /** The history id of each peer whose history this server could join, but for the lack of a proof. */
     private final Map<Integer, Long> unprovenIdsByPeer = new HashMap<>();
 
-    /** The peers of a longer history without a conflict, whose deltas this server must confirm before it can join. */
-    private final IntSet comparingPeerIds = new IntOpenHashSet();
-
     /** The peers whose next frame begins with an announcement, so that a change of the history costs them no frame. */
     private final IntSet uninformedPeerIds = new IntOpenHashSet();
 
@@ -70,7 +66,7 @@ final class RecoveryEpochsFilter implements Messenger.Filter {
     @Override
     public @Nullable Message createHeader(int destinationId) {
         if (uninformedPeerIds.remove(destinationId)) {
-            return replicas.createAttestation(destinationId);
+            return replicas.createAttestation();
         }
         long recoveryEpochsId = view.getRecoveryEpochs().getId();
         return recoveryEpochsId == 0 ? null : new RecoveryEpochsMessage.Stamp(recoveryEpochsId);
@@ -87,18 +83,11 @@ final class RecoveryEpochsFilter implements Messenger.Filter {
         if ((header == null ? 0 : header.recoveryEpochsId())
                 != view.getRecoveryEpochs().getId()) {
             announceRecoveryEpochs(senderId);
-            return messages.stream()
-                    .filter(message -> isComparisonBeforeJoin(senderId, message))
-                    .toList();
+            return List.of();
         }
         uninformedPeerIds.remove(senderId);
         if (view.getDivergence() != null) {
-            // A peer that has a differing checksum of this server waits until this server abstains.
-            return view.isPermanentlyDiverged() && replicas.isMember(senderId)
-                    ? messages.stream()
-                            .filter(ComparisonMessage.Query.class::isInstance)
-                            .toList()
-                    : List.of();
+            return List.of();
         }
         List<Message> body = header == null ? messages : messages.subList(1, messages.size());
         // The network admits an unknown server on its own claim of a newer placement, which it must first deliver.
@@ -137,19 +126,9 @@ final class RecoveryEpochsFilter implements Messenger.Filter {
         }
     }
 
-    private boolean mayHaveOtherHistory(int senderId, Attestation attestation) {
-        return needsComparison(senderId, attestation)
-                || (attestation.rootLog() != null
-                        && replicas.getHost().conflictsWithLog(Placement.ROOT, attestation.rootLog()));
-    }
-
-    /**
-     * Returns true if the sender's deltas may differ from this server's, which equal terms do not rule out. A comparison
-     * counts only if this server can answer it without the sender's placement.
-     */
-    private boolean needsComparison(int senderId, Attestation attestation) {
-        return replicas.isMember(senderId)
-                && attestation.unconfirmedShardIds().stream().anyMatch(replicas.getShards()::containsKey);
+    private boolean mayHaveOtherHistory(Attestation attestation) {
+        return attestation.rootLog() != null
+                && replicas.getHost().conflictsWithLog(Placement.ROOT, attestation.rootLog());
     }
 
     /** Answers a peer with an older placement with an attestation, which has the placement and the evidence for it. */
@@ -157,13 +136,6 @@ final class RecoveryEpochsFilter implements Messenger.Filter {
         if (fetch.epoch() < view.getPlacement().epoch()) {
             announceRecoveryEpochs(senderId);
         }
-    }
-
-    /** A server answers a query from another history only if it could join that one, so every answer is from such a server. */
-    private boolean isComparisonBeforeJoin(int senderId, Message message) {
-        return message instanceof ComparisonMessage
-                && replicas.isMember(senderId)
-                && (!(message instanceof ComparisonMessage.Query) || comparingPeerIds.contains(senderId));
     }
 
     private boolean isDiskEmpty() {
@@ -211,14 +183,12 @@ final class RecoveryEpochsFilter implements Messenger.Filter {
     private void handleAttestation(int senderId, Attestation attestation) {
         Announcement announcement = attestation.announcement();
         RecoveryEpochs ownRecoveryEpochs = view.getRecoveryEpochs();
-        comparingPeerIds.remove(senderId);
         if (ownRecoveryEpochs.startsWith(announcement.recoveryEpochs())) {
             unprovenIdsByPeer.remove(senderId);
             if (conflictingIdsByPeer.remove(senderId) != null) {
                 view.setDivergence(null);
             }
-            if (ownRecoveryEpochs.getId() == announcement.recoveryEpochsId()
-                    && !mayHaveOtherHistory(senderId, attestation)) {
+            if (ownRecoveryEpochs.getId() == announcement.recoveryEpochsId() && !mayHaveOtherHistory(attestation)) {
                 handlePeerPlacement(senderId, announcement.placement());
             }
         } else if (replicas.hasLoadedVersions()) {
@@ -227,12 +197,7 @@ final class RecoveryEpochsFilter implements Messenger.Filter {
                 recordConflict(senderId, announcement, conflict);
             } else {
                 unprovenIdsByPeer.put(senderId, announcement.recoveryEpochsId());
-                // A peer without proof is compared too, so that an abandoned one diverges before it fails the audit.
-                if (!attestation.hasRootQuorum() && !isDiskEmpty() && needsComparison(senderId, attestation)) {
-                    comparingPeerIds.add(senderId);
-                    reportToAudit(
-                            senderId, RecoveryCheckMessage.Positions.createUnloaded(attestation.unconfirmedShardIds()));
-                } else if ((isProven(attestation) && !shouldWaitForQuorum(attestation))
+                if ((isProven(attestation) && !shouldWaitForQuorum(attestation))
                         || hasOwnRootJoined(announcement.recoveryEpochsId())) {
                     joinRecoveryEpochs(announcement);
                 } else {
@@ -312,7 +277,6 @@ final class RecoveryEpochsFilter implements Messenger.Filter {
         context.messenger().flushOutboxes();
         conflictingIdsByPeer.clear();
         unprovenIdsByPeer.clear();
-        comparingPeerIds.clear();
         view.setDivergence(null);
         replicas.adoptRecoveryEpochs(announcement);
         announcement.placement().servers().forEach(server -> uninformedPeerIds.add(server.id()));
@@ -325,7 +289,7 @@ final class RecoveryEpochsFilter implements Messenger.Filter {
         if (view.getDivergence() == null
                 && (announcedNanos == null || nowNanos - announcedNanos >= ANNOUNCEMENT_INTERVAL_NANOS)) {
             announcedNanosByPeer.put(peerId, nowNanos);
-            byte[] frame = Messenger.encodeFrame(List.of(replicas.createAttestation(peerId)));
+            byte[] frame = context.messenger().encodeFrame(List.of(replicas.createAttestation()));
             context.platform().network().sendFrame(peerId, frame, frame.length);
         }
     }

@@ -75,6 +75,7 @@ record StatusReporter(
                 groupBlocker != null ? groupBlocker : router.findRestartBlocker(),
                 view.getLatestVersion(),
                 view.getMetadata().content().getOldestVersion(),
+                view.getClusterVersion(),
                 placement.epoch(),
                 placement.servers(),
                 monitor.getStates(),

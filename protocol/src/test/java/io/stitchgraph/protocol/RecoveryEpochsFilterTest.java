@@ -44,7 +44,7 @@ class RecoveryEpochsFilterTest {
     private static final RecoveryEpochs RECOVERED =
             new RecoveryEpochs(List.of(new RecoveryEpochs.Gap(new VersionGap(4, 1L << 45), 4)));
     private static final Attestation ANNOUNCEMENT =
-            new Attestation(new Announcement(RECOVERED, PLACEMENT), true, true, null, List.of());
+            new Attestation(new Announcement(RECOVERED, PLACEMENT), true, true, null);
 
     private final SimulatedCluster machines = new SimulatedCluster(1);
     private final SimulatedServer machine = machines.getServer(0);
@@ -85,13 +85,13 @@ class RecoveryEpochsFilterTest {
     void joinsNoRecoveryEpochsOnWordOfPeerWithoutEvidence() {
         Placement placement = createPlacement(5);
         deliverFrame(1, new RootCommand.SetPlacement(placement));
-        deliverFrame(1, new Attestation(new Announcement(RECOVERED, placement), false, true, null, List.of()));
+        deliverFrame(1, new Attestation(new Announcement(RECOVERED, placement), false, true, null));
         deliverFrame(2, new RecoveryCheckMessage.FetchPositions(3));
         assertThat(server.getStatus().version()).isEqualTo(3);
 
         deliverFrame(
                 1,
-                new Attestation(new Announcement(RECOVERED, placement), true, true, null, List.of()),
+                new Attestation(new Announcement(RECOVERED, placement), true, true, null),
                 new RecoveryCheckMessage.FetchPositions(4));
         assertThat(server.getStatus().version()).isEqualTo(4);
     }
@@ -101,16 +101,10 @@ class RecoveryEpochsFilterTest {
         var root = new Placement.Group(List.of(1, 2), List.of(1, 2));
         var announcement =
                 new Announcement(RECOVERED, new Placement(5, PLACEMENT.servers(), List.of(), root, PLACEMENT.shards()));
-        deliverFrame(
-                1,
-                new Attestation(announcement, false, true, null, List.of()),
-                new RecoveryCheckMessage.FetchPositions(4));
+        deliverFrame(1, new Attestation(announcement, false, true, null), new RecoveryCheckMessage.FetchPositions(4));
         assertThat(server.getStatus().version()).isZero();
 
-        deliverFrame(
-                1,
-                new Attestation(announcement, true, true, null, List.of()),
-                new RecoveryCheckMessage.FetchPositions(4));
+        deliverFrame(1, new Attestation(announcement, true, true, null), new RecoveryCheckMessage.FetchPositions(4));
         assertThat(server.getStatus().version()).isEqualTo(4);
     }
 
@@ -118,7 +112,7 @@ class RecoveryEpochsFilterTest {
     @Test
     @ExpectedToFail("an abandoned directory looks like the root's only survivor, which an emptied voter must join")
     void joinsNoAbandonedRecoveryEpochsAsEmptyRootVoter() {
-        deliverFrame(1, new Attestation(new Announcement(RECOVERED, PLACEMENT), false, true, null, List.of()));
+        deliverFrame(1, new Attestation(new Announcement(RECOVERED, PLACEMENT), false, true, null));
         deliverFrame(2, new RecoveryCheckMessage.FetchPositions(3));
         assertThat(server.getStatus().version()).isEqualTo(3);
     }
@@ -130,7 +124,7 @@ class RecoveryEpochsFilterTest {
         var rootLog = new Checkpoint("", new LogPosition(3, 9), new Membership(List.of(0, 1, 2), List.of()), List.of());
         deliverFrame(
                 1,
-                new Attestation(new Announcement(RECOVERED, placement), false, true, rootLog, List.of()),
+                new Attestation(new Announcement(RECOVERED, placement), false, true, rootLog),
                 new RecoveryCheckMessage.FetchPositions(4));
         assertThat(server.getStatus().version()).isEqualTo(4);
     }
@@ -160,10 +154,10 @@ class RecoveryEpochsFilterTest {
         var announcement = new Announcement(RecoveryEpochs.INITIAL, createPlacement(6));
         deliverFrame(
                 7,
-                new Attestation(announcement, false, true, null, List.of()),
+                new Attestation(announcement, false, true, null),
                 new RootCommand.SetPlacement(announcement.placement()));
         assertThat(server.getStatus().placementEpoch()).isEqualTo(5);
-        deliverFrame(7, new Attestation(announcement, true, true, null, List.of()));
+        deliverFrame(7, new Attestation(announcement, true, true, null));
         assertThat(server.getStatus().placementEpoch()).isEqualTo(6);
     }
 
@@ -208,7 +202,7 @@ class RecoveryEpochsFilterTest {
     private static Attestation createAttestation(List<LogPosition> termEnds) {
         var membership = new Membership(List.of(0, 1, 2), List.of());
         var rootLog = new Checkpoint("", new LogPosition(50, 1000), membership, termEnds);
-        return new Attestation(ANNOUNCEMENT.announcement(), false, true, rootLog, List.of());
+        return new Attestation(ANNOUNCEMENT.announcement(), false, true, rootLog);
     }
 
     private static Placement createPlacement(long epoch) {
@@ -222,7 +216,10 @@ class RecoveryEpochsFilterTest {
     }
 
     private void deliverFrame(int senderId, Message... messages) {
-        machine.execute(() -> server.handleFrame(senderId, Messenger.encodeFrame(List.of(messages))));
+        Platform peer = new SimulatedCluster(1).getServer(senderId).start();
+        byte[] frame =
+                new Messenger(senderId, peer.loop(), peer.network(), (_, _) -> {}).encodeFrame(List.of(messages));
+        machine.execute(() -> server.handleFrame(senderId, frame));
         machines.getScheduler().runFor(Duration.ofSeconds(1));
     }
 }

@@ -39,9 +39,6 @@ public interface Replica {
     /** Like {@link #isVerified}, but also true while the state is damaged: what is intact belongs to the group's history. */
     boolean isInGroupHistory();
 
-    /** Returns true if this replica started on a verified disk that the volatile marker showed to be the last one used. */
-    boolean hasStartedOnCurrentDisk();
-
     /** Returns true once this replica has committed an entry of the current term, whose leader then has all of its committed entries. */
     boolean hasCommittedInCurrentTerm();
 
@@ -53,9 +50,6 @@ public interface Replica {
 
     /** Returns the other voters that are connected, verified, and had about all committed entries at their last report. */
     List<Integer> listCurrentPeers();
-
-    /** Returns whether the replica of serverId has answered a recent heartbeat, so that messages pass in both directions. */
-    boolean isPeerResponsive(int serverId);
 
     /** Returns whether the replica of serverId reported no damage and no divergence, and had its state machine running. */
     boolean isPeerIntact(int serverId);

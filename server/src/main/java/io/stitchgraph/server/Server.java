@@ -71,13 +71,18 @@ public final class Server {
         security = config.security() == null ? null : new SecurityReloader(this.configFile, config, access);
     }
 
-    /** Runs the server until the process ends. Returns only by throwing, if the server cannot start. */
-    public static void runServer(Path configFile, int serverId) throws IOException, InterruptedException {
+    /**
+     * Runs the server until the process ends. Returns only by throwing, if the server cannot start.
+     *
+     * @param excludedIds the servers that a migration does not wait for
+     */
+    public static void runServer(Path configFile, int serverId, List<Integer> excludedIds)
+            throws IOException, InterruptedException {
         PrivateFiles.restrictNewFiles();
-        new Server(configFile, serverId).serveRequests();
+        new Server(configFile, serverId).serveRequests(excludedIds);
     }
 
-    private void serveRequests() throws IOException, InterruptedException {
+    private void serveRequests(List<Integer> excludedIds) throws IOException, InterruptedException {
         try (DataDirectory data = DataDirectory.open(dataPath, config, configFile);
                 SharedMemoryMarker marker = SharedMemoryMarker.open(config.clusterId(), serverId, configFile)) {
             DiskReserve reserve = DiskReserve.install(dataPath, config.countServersOnHost());
@@ -108,6 +113,7 @@ public final class Server {
                     config.clusterId());
             List<ServerAddress> servers = ProtocolServer.readServers(platform, config.settings(), serverId);
             var protocol = new CompletableFuture<ProtocolServer>();
+            protocol.thenAccept(server -> server.excludeFromMigration(excludedIds));
             loop.execute(() -> startProtocol(platform, network, isFounding, protocol));
             var sequence = new StartSequence(dataPath, loop, protocol, () -> {
                 HttpServer http = startHttp(loop, protocol.join().getService());

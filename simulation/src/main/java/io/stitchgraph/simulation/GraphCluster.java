@@ -56,13 +56,18 @@ final class GraphCluster {
 
     /** Starts the founding servers. */
     GraphCluster(long seed, ClusterSettings settings) {
-        this.settings = settings;
-        machines = new SimulatedCluster(seed);
-        partitioner = new Partitioner(settings.hashSeed(), settings.shardCount());
+        this(new SimulatedCluster(seed), settings);
         for (ServerAddress address : settings.foundingServers()) {
             foundingIds.add(address.id());
             startServer(address.id());
         }
+    }
+
+    /** Starts no server, so that the caller can fill their disks. */
+    GraphCluster(SimulatedCluster machines, ClusterSettings settings) {
+        this.settings = settings;
+        this.machines = machines;
+        partitioner = new Partitioner(settings.hashSeed(), settings.shardCount());
     }
 
     static ServerAddress createAddress(int serverId) {
@@ -312,6 +317,10 @@ final class GraphCluster {
 
         void setWarmingUp(boolean isWarmingUp) {
             loop.execute(() -> Objects.requireNonNull(protocol).setWarmingUp(isWarmingUp));
+        }
+
+        void excludeFromMigration(List<Integer> serverIds) {
+            loop.execute(() -> Objects.requireNonNull(protocol).excludeFromMigration(serverIds));
         }
 
         void setDraining(boolean isDraining) {

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Servers that start with raised terms wait for the comparison of their histories, which must never block a recovery. */
+/** A power loss during a recovery must not block the next one. */
 class InterruptedRecoveryTest {
     private static final List<Integer> SERVER_IDS = List.of(3, 4, 5, 6);
 

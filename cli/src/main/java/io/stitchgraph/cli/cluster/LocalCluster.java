@@ -127,9 +127,19 @@ public final class LocalCluster {
      * because the cluster may not know it.
      */
     public void startServers(Duration timeout) throws IOException, InterruptedException {
-        List<ServerProcess> awaitedServers = applyChange(servers -> {
-            startProcesses(
-                    servers.stream().filter(server -> !server.isRunning()).toList(), servers.size());
+        startServers(timeout, List.of());
+    }
+
+    /** Neither starts nor awaits the servers of excludedIds, and tells the servers that it starts to migrate without them. */
+    void startServers(Duration timeout, List<Integer> excludedIds) throws IOException, InterruptedException {
+        List<ServerProcess> awaitedServers = applyChange(allServers -> {
+            List<ServerProcess> servers = allServers.stream()
+                    .filter(server -> !excludedIds.contains(server.getId()))
+                    .toList();
+            List<ServerProcess> stoppedServers =
+                    servers.stream().filter(server -> !server.isRunning()).toList();
+            requireStoppedServer(!stoppedServers.isEmpty(), excludedIds);
+            startProcesses(stoppedServers, allServers.size(), excludedIds);
             List<ServerConfig> unfinishedAdditions = directory.readUnfinishedAdditions();
             return servers.stream()
                     .filter(server -> isDeployment || !unfinishedAdditions.contains(server.getConfig()))
@@ -144,10 +154,15 @@ public final class LocalCluster {
 
     /** Starts one server unless it is running, and returns once its process listens. It may not have caught up yet. */
     public void startServer(int serverId) throws IOException, InterruptedException {
+        startServer(serverId, List.of());
+    }
+
+    void startServer(int serverId, List<Integer> excludedIds) throws IOException, InterruptedException {
         ServerProcess started = applyChange(servers -> {
             ServerProcess server = findServer(servers, serverId);
+            requireStoppedServer(!server.isRunning(), excludedIds);
             if (!server.isRunning()) {
-                startProcesses(List.of(server), servers.size());
+                startProcesses(List.of(server), servers.size(), excludedIds);
             }
             return server;
         });
@@ -273,7 +288,14 @@ public final class LocalCluster {
                 Endpoints.parseAddress(config.peerBindAddress()).getPort());
     }
 
-    private static void startProcesses(List<ServerProcess> servers, int clusterSize)
+    private static void requireStoppedServer(boolean hasStoppedServer, List<Integer> excludedIds) throws IOException {
+        if (!hasStoppedServer && !excludedIds.isEmpty()) {
+            throw new IOException(MigrationOptions.EXCLUSION_OPTION
+                    + " takes effect when a server starts, and none is stopped; run 'cluster stop' first");
+        }
+    }
+
+    private static void startProcesses(List<ServerProcess> servers, int clusterSize, List<Integer> excludedIds)
             throws IOException, InterruptedException {
         for (ServerProcess server : servers) {
             // The previous process may have been killed a moment ago, and still hold its ports.
@@ -284,7 +306,7 @@ public final class LocalCluster {
         }
         List<String> jvmOptions = ServerJvmOptions.chooseOptions(clusterSize);
         for (ServerProcess server : servers) {
-            server.startProcess(jvmOptions);
+            server.startProcess(jvmOptions, excludedIds);
         }
     }
 

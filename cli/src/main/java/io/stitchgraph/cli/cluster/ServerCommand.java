@@ -8,6 +8,7 @@ import java.security.Security;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code server} command. */
@@ -27,6 +28,9 @@ public final class ServerCommand implements Callable<Integer> {
     @Nullable
     Integer serverId;
 
+    @Mixin
+    MigrationOptions migration;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         // A recreated pod has its name and a new address. By default the JVM keeps addresses for 30 s and failures for
@@ -37,7 +41,8 @@ public final class ServerCommand implements Callable<Integer> {
                 configFile,
                 serverId != null
                         ? serverId
-                        : ServerConfig.read(configFile).server().id());
+                        : ServerConfig.read(configFile).server().id(),
+                migration.excludedIds);
         return 0;
     }
 }

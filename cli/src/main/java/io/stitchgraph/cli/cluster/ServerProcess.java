@@ -91,7 +91,7 @@ final class ServerProcess {
     }
 
     /** Starts the JVM in its own session, with this process's environment and CPU affinity. */
-    void startProcess(List<String> jvmOptions) throws IOException {
+    void startProcess(List<String> jvmOptions, List<Integer> excludedIds) throws IOException {
         // Both programs replace themselves with the JVM, so the child's id is the JVM's.
         String detachProgram = System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup";
         List<String> command = new ArrayList<>(List.of(
@@ -101,6 +101,7 @@ final class ServerProcess {
         command.addAll(jvmOptions);
         command.addAll(List.of("-cp", getAbsoluteClassPath(), ServerMain.class.getName()));
         command.addAll(List.of("server", "--config", configFile.toString(), "--id", String.valueOf(getId())));
+        excludedIds.forEach(id -> command.add(MigrationOptions.EXCLUSION_OPTION + "=" + id));
         child = new ProcessBuilder(command)
                 .directory(configFile.resolveSibling(".").toFile())
                 .redirectInput(new File("/dev/null"))

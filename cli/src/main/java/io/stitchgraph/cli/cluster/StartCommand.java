@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -65,22 +66,19 @@ final class StartCommand implements Callable<Integer> {
             description = "Time to wait until the servers are ready. Default: ${DEFAULT-VALUE}.")
     long timeoutSeconds = LocalCluster.DEFAULT_START_TIMEOUT.toSeconds();
 
+    @Mixin
+    MigrationOptions migration;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter output = spec.commandLine().getOut();
         verifyOptionsMatchDirectory();
         if (serverId != null) {
-            LocalCluster.open(directory).startServer(serverId);
+            LocalCluster.open(directory).startServer(serverId, migration.excludedIds);
             output.println("Server " + serverId + " is running.");
             return 0;
         }
-        int newServerCount = Objects.requireNonNullElse(serverCount, DEFAULT_SERVER_COUNT);
-        LocalCluster cluster = LocalCluster.start(
-                directory,
-                newServerCount,
-                Objects.requireNonNullElse(shardCount, newServerCount),
-                Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
-                Duration.ofSeconds(timeoutSeconds));
+        LocalCluster cluster = startCluster(Duration.ofSeconds(timeoutSeconds));
         List<URI> urls = cluster.getUrls();
         if (cluster.isDeployment()) {
             output.printf("This host's servers are running, and %s lists them.%n", cluster.getManifestFile());
@@ -93,6 +91,21 @@ final class StartCommand implements Callable<Integer> {
                 cluster.getManifestFile());
         warnAboutRedundancy(spec, urls.size());
         return 0;
+    }
+
+    private LocalCluster startCluster(Duration timeout) throws IOException, InterruptedException {
+        if (migration.excludedIds.isEmpty()) {
+            int newServerCount = Objects.requireNonNullElse(serverCount, DEFAULT_SERVER_COUNT);
+            return LocalCluster.start(
+                    directory,
+                    newServerCount,
+                    Objects.requireNonNullElse(shardCount, newServerCount),
+                    Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
+                    timeout);
+        }
+        LocalCluster cluster = LocalCluster.open(directory);
+        cluster.startServers(timeout, migration.excludedIds);
+        return cluster;
     }
 
     static void warnAboutRedundancy(CommandSpec spec, int serverCount) {

@@ -41,11 +41,12 @@ final class ReleasedCluster implements AutoCloseable {
         }
     }
 
-    void startServer(int serverId) throws IOException {
+    void startServer(int serverId, String... options) throws IOException {
+        ProcessBuilder builder = prepareServer(getConfigFile(serverId), serverId);
+        builder.command().addAll(List.of(options));
         processes.put(
                 serverId,
-                prepareServer(getConfigFile(serverId), serverId)
-                        .redirectOutput(Redirect.appendTo(getLogFile(serverId).toFile()))
+                builder.redirectOutput(Redirect.appendTo(getLogFile(serverId).toFile()))
                         .start());
     }
 
@@ -53,10 +54,12 @@ final class ReleasedCluster implements AutoCloseable {
         processes.remove(serverId).destroyForcibly().onExit().join();
     }
 
-    /** Starts every server, and waits until all are ready. */
+    /** Starts the servers that are stopped, and waits until all are ready. */
     void startServers() throws IOException, InterruptedException {
         for (int serverId : SERVER_IDS) {
-            startServer(serverId);
+            if (!processes.containsKey(serverId)) {
+                startServer(serverId);
+            }
         }
         for (int serverId : SERVER_IDS) {
             waitForStatus(serverId, ClusterStatus::ready);

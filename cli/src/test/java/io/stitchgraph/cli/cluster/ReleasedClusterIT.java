@@ -1,6 +1,7 @@
 package io.stitchgraph.cli.cluster;
 
 import static io.stitchgraph.cli.cluster.Commands.runCommand;
+import static io.stitchgraph.cli.cluster.Commands.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +39,12 @@ class ReleasedClusterIT {
     @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
     void answersAsTheReleaseDidAndAcceptsWrites(String release) throws Exception {
         try (var cluster = new ReleasedCluster(release, directory)) {
+            cluster.startServer(0);
+            cluster.startServer(1);
+            cluster.waitForStatus(
+                    1,
+                    status -> String.valueOf(status.replicas().getFirst().waitReason())
+                            .startsWith("migrating: waiting for servers [2]"));
             cluster.startServers();
             checkStoredVersions(cluster);
             try (StitchgraphClient client = cluster.openClient(0)) {
@@ -48,6 +56,32 @@ class ReleasedClusterIT {
             cluster.killServers();
             cluster.startServers();
             checkStoredVersions(cluster);
+        }
+    }
+
+    @Test
+    void migratesWithoutExcludedServer() throws Exception {
+        try (var cluster = new ReleasedCluster("0.5.0", directory)) {
+            cluster.startServer(0);
+            cluster.startServer(1, "--without-server", "2");
+
+            cluster.waitForStatus(
+                    0,
+                    status -> String.valueOf(status.replicas().getFirst().waitReason())
+                            .startsWith("unverified"));
+
+            // The archive has no markers, as after a reboot, so a root of three needs its third server.
+            runProcess(
+                    new ProcessBuilder(
+                            "rm", "-r", directory.resolve("server-2/data").toString()),
+                    0);
+            cluster.startServers();
+
+            cluster.waitForStatus(2, status -> status.json().contains("\"clusterVersion\":6"));
+            try (StitchgraphClient client = cluster.openClient(0)) {
+                checkPayment(client);
+            }
+            assertThat(cluster.readLog(0)).contains("excluded the data directories of servers [2]");
         }
     }
 

@@ -18,6 +18,7 @@ final class StatusJson {
         json.writeBooleanField("ready", status.ready());
         json.writeStringField("restartBlocker", status.restartBlocker());
         json.writeStringField("release", Release.NAME);
+        json.writeNumberField("clusterVersion", status.clusterVersion());
         json.writeNumberField("version", status.version());
         json.writeNumberField("oldestVersion", status.oldestVersion());
         json.writeStringField("writeRefusal", status.writeRefusal());

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param restartBlocker why stopping this server now would stop a group, slow down its writes or restart a load, or null
  * @param version the newest version that this server has heard of
  * @param oldestVersion the oldest version that can be read
+ * @param clusterVersion decides the formats that servers write; 0 until this server has heard it from the root
  * @param serverStates the state of each of servers, by id
  * @param avoidedServerIds the servers that work is kept off, because they are slow, down, warming up or draining
  * @param writeRefusal why writes are refused for lack of disk or memory, or time out on stalled disks, or null
@@ -29,6 +30,7 @@ public record ServerStatus(
         @Nullable String restartBlocker,
         long version,
         long oldestVersion,
+        int clusterVersion,
         long placementEpoch,
         List<ServerAddress> servers,
         Map<Integer, State> serverStates,
@@ -53,6 +55,7 @@ public record ServerStatus(
                 reason,
                 version,
                 oldestVersion,
+                clusterVersion,
                 placementEpoch,
                 servers,
                 serverStates,

@@ -51,7 +51,8 @@ public final class ClusterView {
     private List<Integer> localShardIds = List.of();
     private RecoveryEpochs recoveryEpochs = RecoveryEpochs.INITIAL;
     private @Nullable String divergence;
-    private @Nullable String permanentDivergence;
+    private @Nullable String migrationWait;
+    private int clusterVersion;
     private boolean hasChecks;
     private Timeouts timeouts = Timeouts.DEFAULT;
     private StreamMessage.ClusterOverview overview = StreamMessage.ClusterOverview.EMPTY;
@@ -196,22 +197,27 @@ public final class ClusterView {
         this.recoveryEpochs = recoveryEpochs;
     }
 
-    /** Returns why this server belongs to a history that the cluster has abandoned, or null. */
+    /** Returns why this server's data is not, or not yet, known to belong to the cluster's history, or null. */
     public @Nullable String getDivergence() {
-        return permanentDivergence != null ? permanentDivergence : divergence;
+        return migrationWait != null ? migrationWait : divergence;
     }
 
     public void setDivergence(@Nullable String divergence) {
         this.divergence = divergence;
     }
 
-    public boolean isPermanentlyDiverged() {
-        return permanentDivergence != null;
+    /** Returns true while the data directory has no stamp. */
+    public boolean isMigrating() {
+        return migrationWait != null;
     }
 
-    /** Sets a divergence that no change of the history ends. */
-    public void setPermanentDivergence(String reason) {
-        permanentDivergence = reason;
+    public void setMigrationWait(@Nullable String reason) {
+        migrationWait = reason;
+    }
+
+    /** Returns the highest cluster version that this process has heard of, or 0. The root has committed it. */
+    public int getClusterVersion() {
+        return clusterVersion;
     }
 
     public Placement getPlacement() {
@@ -337,7 +343,7 @@ public final class ClusterView {
     /** Returns why the group, or else the root on which it depends, is waiting or read-only after a recovery, or null. */
     public @Nullable String findSuspensionReason(int groupId, long nowNanos) {
         Suspension suspension = suspensions.get(groupId);
-        if (!isPermanentlyDiverged() && suspension != null && nowNanos - suspension.heardNanos() < SUSPENSION_NANOS) {
+        if (suspension != null && nowNanos - suspension.heardNanos() < SUSPENSION_NANOS) {
             return suspension.reason();
         }
         return groupId == Placement.ROOT ? getDivergence() : findSuspensionReason(Placement.ROOT, nowNanos);
@@ -398,6 +404,7 @@ public final class ClusterView {
     public void setOverview(StreamMessage.ClusterOverview newOverview) {
         List<Integer> oldLeaders = overview.shardLeaders();
         overview = newOverview;
+        clusterVersion = Math.max(clusterVersion, newOverview.clusterVersion());
         List<Integer> leaders = newOverview.shardLeaders();
         for (int shardId = 0; shardId < Math.min(leaders.size(), shardLeaders.length); shardId++) {
             if (shardId >= oldLeaders.size() || !oldLeaders.get(shardId).equals(leaders.get(shardId))) {

@@ -16,7 +16,18 @@ import org.jspecify.annotations.Nullable;
  * server is delivered later in the same iteration, without encoding. Owned by the event loop.
  */
 public final class Messenger {
-    private static final int WIRE_VERSION = 3;
+    /** The stamp of a data directory from release 0.5.0 or earlier. Such a server exchanges only a {@link MigrationMessage}. */
+    public static final long NO_STAMP = -1;
+
+    /** The stamp of a new data directory, which a cluster that has never been migrated keeps. */
+    public static final long FOUNDING_STAMP = 0;
+
+    /** The first byte of a frame with FOUNDING_STAMP. */
+    private static final int PLAIN_FRAME = 3;
+
+    /** The first byte of a frame that continues with its stamp. */
+    private static final int STAMPED_FRAME = 4;
+
     private static final int FLUSH_BYTES = 256 << 10;
 
     /** Receives messages. */
@@ -37,6 +48,11 @@ public final class Messenger {
         }
     }
 
+    /** Sees each frame that this server's stamp does not admit, and may change that stamp before the frame is dropped. */
+    public interface StampListener {
+        void handleOtherStamp(int senderId, long peerStamp, List<Message> messages);
+    }
+
     private final int serverId;
     private final EventLoop loop;
     private final Network network;
@@ -45,6 +61,8 @@ public final class Messenger {
     private final IntArrayList unflushedServerIds = new IntArrayList();
     private final Runnable flushTask = this::flushWhenQuiet;
     private Filter filter = new Filter() {};
+    private StampListener stampListener = (_, _, _) -> {};
+    private long stamp = FOUNDING_STAMP;
     private boolean isFlushScheduled;
     private boolean hasDeferredTask;
     private long frameCount;
@@ -62,14 +80,30 @@ public final class Messenger {
         this.filter = filter;
     }
 
+    public void setStampListener(StampListener listener) {
+        stampListener = listener;
+    }
+
+    public long getStamp() {
+        return stamp;
+    }
+
+    public void setStamp(long newStamp) {
+        flushOutboxes();
+        stamp = newStamp;
+    }
+
     public void send(int destinationId, Message message) {
         if (destinationId == serverId) {
             defer(() -> handler.handleMessage(serverId, message));
             return;
         }
+        if (stamp == NO_STAMP && !(message instanceof MigrationMessage)) {
+            return;
+        }
         ByteWriter outbox = outboxes.computeIfAbsent(destinationId, _ -> new ByteWriter());
         if (outbox.getLength() == 0) {
-            outbox.writeByte(WIRE_VERSION);
+            writeStamp(outbox);
             unflushedServerIds.add(destinationId);
             Message header = filter.createHeader(destinationId);
             if (header != null) {
@@ -87,8 +121,8 @@ public final class Messenger {
     }
 
     /** Returns a frame that holds only messages, without the filter's header. */
-    public static byte[] encodeFrame(List<? extends Message> messages) {
-        var writer = new ByteWriter().writeByte(WIRE_VERSION);
+    public byte[] encodeFrame(List<? extends Message> messages) {
+        var writer = writeStamp(new ByteWriter());
         messages.forEach(message -> MessageCodec.encode(message, writer));
         return writer.toByteArray();
     }
@@ -109,13 +143,20 @@ public final class Messenger {
     public void handleFrame(int senderId, byte[] frame) {
         receivedBytes += frame.length;
         var reader = new ByteReader(frame);
-        int wireVersion = reader.readByte();
-        if (wireVersion != WIRE_VERSION) {
-            throw new CorruptDataException("frame has wireVersion=" + wireVersion + ", expected " + WIRE_VERSION);
+        int frameType = reader.readByte();
+        if (frameType != PLAIN_FRAME && frameType != STAMPED_FRAME) {
+            throw new CorruptDataException("frame has frameType=" + frameType);
         }
+        long peerStamp = frameType == PLAIN_FRAME ? FOUNDING_STAMP : reader.readLong();
         List<Message> messages = new ArrayList<>();
         while (reader.hasRemaining()) {
             messages.add(MessageCodec.decode(reader, Message.class));
+        }
+        if (!admitsStamp(peerStamp)) {
+            stampListener.handleOtherStamp(senderId, peerStamp, messages);
+            if (!admitsStamp(peerStamp)) {
+                return;
+            }
         }
         for (Message message : filter.admitMessages(senderId, messages)) {
             handler.handleMessage(senderId, message);
@@ -132,6 +173,16 @@ public final class Messenger {
 
     public long getMessageCount() {
         return messageCount;
+    }
+
+    private boolean admitsStamp(long peerStamp) {
+        return peerStamp == stamp && stamp != NO_STAMP;
+    }
+
+    private ByteWriter writeStamp(ByteWriter frame) {
+        return stamp == FOUNDING_STAMP
+                ? frame.writeByte(PLAIN_FRAME)
+                : frame.writeByte(STAMPED_FRAME).writeLong(stamp);
     }
 
     private void flushWhenQuiet() {

@@ -2,7 +2,6 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import java.util.Collection;
 import java.util.List;
 
 /** The messages with which a leader checks that its log lacks nothing that took effect. */
@@ -81,11 +80,6 @@ public sealed interface RecoveryCheckMessage extends Message {
 
     /** The newest version that a server has seen, that of its root replica or 0, and the position of each shard replica. */
     record Positions(long latestVersion, long rootVersion, List<ShardPosition> shards) implements RecoveryCheckMessage {
-        /** Returns positions that only make the recovery check wait for shardIds. */
-        public static Positions createUnloaded(Collection<Integer> shardIds) {
-            return new Positions(
-                    0, 0, shardIds.stream().map(ShardPosition::createUnloaded).toList());
-        }
 
         static Positions decode(ByteReader reader) {
             return new Positions(reader.readVarint(), reader.readVarint(), reader.readList(ShardPosition::decode));
@@ -114,9 +108,6 @@ public sealed interface RecoveryCheckMessage extends Message {
             long lastBlockVersion,
             int lastBlockChecksum,
             HandoverPositions handover) {
-        public static ShardPosition createUnloaded(int shardId) {
-            return new ShardPosition(shardId, false, false, false, 0, 0, 0, 0, HandoverPositions.NONE);
-        }
 
         static ShardPosition decode(ByteReader reader) {
             return new ShardPosition(

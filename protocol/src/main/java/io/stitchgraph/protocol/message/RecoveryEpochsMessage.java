@@ -5,7 +5,6 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.metadata.RecoveryEpochs;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.log.Checkpoint;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The first message of a frame, which names the sender's {@link RecoveryEpochs}. A frame without one has the initial history. */
@@ -30,22 +29,18 @@ public sealed interface RecoveryEpochsMessage extends Message {
      * @param hasRootQuorum whether the sender is in contact with a root that has a leader and a verified majority
      * @param hasEntries whether any log of the sender has an entry
      * @param rootLog the summary of the sender's root log, or null if it has no root replica
-     * @param unconfirmedShardIds the shards for which the sender still needs the receiver to confirm its delta history
      */
     record Attestation(
             Announcement announcement,
             boolean hasRootQuorum,
             boolean hasEntries,
-            @Nullable Checkpoint rootLog,
-            List<Integer> unconfirmedShardIds)
-            implements RecoveryEpochsMessage {
+            @Nullable Checkpoint rootLog) implements RecoveryEpochsMessage {
         static Attestation decode(ByteReader reader) {
             return new Attestation(
                     Announcement.decode(reader),
                     reader.readBoolean(),
                     reader.readBoolean(),
-                    reader.readBoolean() ? Checkpoint.decode(reader) : null,
-                    reader.readList(ByteReader::readVarint32));
+                    reader.readBoolean() ? Checkpoint.decode(reader) : null);
         }
 
         @Override
@@ -60,7 +55,6 @@ public sealed interface RecoveryEpochsMessage extends Message {
             if (rootLog != null) {
                 rootLog.encode(writer);
             }
-            writer.writeList(unconfirmedShardIds, (id, out) -> out.writeVarint(id));
         }
     }
 

@@ -171,6 +171,18 @@ public sealed interface RootCommand extends Message {
         }
     }
 
+    /** Sets the cluster version, which decides the formats that servers write, unless it is higher already. It makes no version. */
+    record RaiseClusterVersion(int clusterVersion) implements MetadataCommand {
+        static RaiseClusterVersion decode(ByteReader reader) {
+            return new RaiseClusterVersion(reader.readVarint32());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(clusterVersion);
+        }
+    }
+
     /** Begins the first epoch of component ids, with a random tag. It has no effect if there is one already. */
     record StartIdEpochs(long tag) implements MetadataCommand {
         static StartIdEpochs decode(ByteReader reader) {

@@ -109,9 +109,10 @@ public sealed interface StreamMessage extends Message {
             long nodeCount,
             long componentCount,
             List<HeavyUpdate> largestComponents,
-            long operationRevision)
+            long operationRevision,
+            int clusterVersion)
             implements StreamMessage {
-        public static final ClusterOverview EMPTY = new ClusterOverview(0, List.of(), 0, 0, List.of(), 0);
+        public static final ClusterOverview EMPTY = new ClusterOverview(0, List.of(), 0, 0, List.of(), 0, 0);
 
         static ClusterOverview decode(ByteReader reader) {
             return new ClusterOverview(
@@ -120,7 +121,8 @@ public sealed interface StreamMessage extends Message {
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readList(StreamMessage::decodeComponent),
-                    reader.readVarint());
+                    reader.readVarint(),
+                    reader.readVarint32());
         }
 
         @Override
@@ -128,6 +130,7 @@ public sealed interface StreamMessage extends Message {
             writer.writeLong(overviewId).writeList(shardLeaders, (id, out) -> out.writeVarint(id + 1L));
             writer.writeVarint(nodeCount).writeVarint(componentCount);
             writer.writeList(largestComponents, StreamMessage::encodeComponent).writeVarint(operationRevision);
+            writer.writeVarint(clusterVersion);
         }
     }
 

@@ -37,6 +37,7 @@ import io.stitchgraph.protocol.root.state.StitchWorkers;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.storage.edge.RunRepairer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -108,6 +109,19 @@ public final class RootReplica implements StateMachine {
         return state != null && state.getPendingCount() > 0;
     }
 
+    /** Returns the highest epoch of a placement in the state or in log, whose commit index may lag after a restart. */
+    public long findLoggedPlacementEpoch(GroupLog log) {
+        long epoch = state == null ? 0 : state.getPlacement().epoch();
+        for (byte[] entry : log.listPayloadsAfter(log.getCommitIndex())) {
+            for (RootCommand command : decodeCommands(log.getCommitIndex(), entry)) {
+                if (command instanceof RootCommand.SetPlacement(Placement placement)) {
+                    epoch = Math.max(epoch, placement.epoch());
+                }
+            }
+        }
+        return epoch;
+    }
+
     public long getWindowBytes() {
         return state == null ? 0 : state.getWindowBytes();
     }
@@ -147,15 +161,7 @@ public final class RootReplica implements StateMachine {
     @Override
     public void applyEntry(long index, long term, byte[] entry) {
         RootState currentState = Objects.requireNonNull(state);
-        var reader = new ByteReader(entry);
-        int formatVersion = reader.readByte();
-        if (formatVersion != RootState.ENTRY_FORMAT_VERSION) {
-            throw new IllegalStateException("root entry at index=" + index + " has formatVersion=" + formatVersion);
-        }
-        List<RootCommand> commands = new ArrayList<>();
-        while (reader.hasRemaining()) {
-            commands.add(MessageCodec.decode(reader, RootCommand.class));
-        }
+        List<RootCommand> commands = decodeCommands(index, entry);
         boolean isLarge = entry.length > context.settings().checkpointBytes() / LARGE_ENTRY_DIVISOR;
         currentState.applyCommands(commands, isLarge, changes -> {
             if (!currentState.equals(state)) {
@@ -387,6 +393,19 @@ public final class RootReplica implements StateMachine {
     /** {@link Replica#isLeader} alone does not show this, because the workers may still be stitching those entries. */
     private boolean hasAppliedEarlierTerms(RootState currentState) {
         return getLeader() != null || (replica.isLeader() && currentState.getPendingCount() == 0);
+    }
+
+    private static List<RootCommand> decodeCommands(long index, byte[] entry) {
+        var reader = new ByteReader(entry);
+        int formatVersion = reader.readByte();
+        if (formatVersion != RootState.ENTRY_FORMAT_VERSION) {
+            throw new IllegalStateException("root entry at index=" + index + " has formatVersion=" + formatVersion);
+        }
+        List<RootCommand> commands = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            commands.add(MessageCodec.decode(reader, RootCommand.class));
+        }
+        return commands;
     }
 
     private void handleWorkerDone() {

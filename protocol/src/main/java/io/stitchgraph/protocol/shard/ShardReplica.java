@@ -16,7 +16,6 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
-import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
@@ -32,7 +31,6 @@ import io.stitchgraph.protocol.shard.label.LabelStore;
 import io.stitchgraph.protocol.shard.leader.ShardLeader;
 import io.stitchgraph.protocol.shard.log.ShardEntry;
 import io.stitchgraph.protocol.shard.log.ShardLog;
-import io.stitchgraph.protocol.shard.read.EdgeComparison;
 import io.stitchgraph.protocol.shard.read.RankingScanner;
 import io.stitchgraph.protocol.shard.read.SalvageScan;
 import io.stitchgraph.protocol.shard.read.ShardReader;
@@ -76,7 +74,6 @@ public final class ShardReplica implements StateMachine {
     private final ShardLog log;
     private final DeltaFollower follower;
     private final Replica replica;
-    private final EdgeComparison edgeComparison;
     private final ShardReader reader;
     private final EdgeReadBarrier barrier;
     private final ShardScanner scanner;
@@ -121,10 +118,8 @@ public final class ShardReplica implements StateMachine {
         this.scrubber = scrubber;
         scrubber.addTarget(log.getStages().getChunks());
         replica = startReplica.apply(this);
-        follower.getComparison().setVoters(replica::getVoters);
         log.watchCheckpointTransfers(replica::isCheckpointInTransfer);
-        edgeComparison = new EdgeComparison(context, replica, log, follower.getLabels());
-        reader = new ShardReader(replica, follower, log, edgeComparison, homeShardId -> {
+        reader = new ShardReader(replica, follower, log, homeShardId -> {
             ShardReplica home = localShards.apply(homeShardId);
             return home == null ? null : home.reader;
         });
@@ -187,36 +182,8 @@ public final class ShardReplica implements StateMachine {
         return follower.getLabels().getVersion();
     }
 
-    /** Returns true once the labels are loaded and have passed the {@code HistoryComparison}. */
-    public boolean hasConfirmedHistory() {
-        return hasLoadedLabels() && !follower.getComparison().isUnconfirmed();
-    }
-
-    /** Returns true while the history is unconfirmed, unless a stalled disk or silent voters may keep it so indefinitely. */
-    public boolean isComparingHistory() {
-        return !hasConfirmedHistory()
-                && !context.measureDiskHealth().isStalled()
-                && (!hasLoadedLabels()
-                        || replica.getStatus().reachableVoterCount()
-                                > replica.getVoters().size() / 2);
-    }
-
-    /**
-     * Makes a confirmation of only a prefix of the history wait for the answers of all responsive voters. A directory that
-     * was put back never matches the marker, so without that match the wait includes the voters whose disks have stalled.
-     */
-    public void requireResponsiveVoters() {
-        follower.getComparison().setRequiredVoters(replica::isPeerResponsive, !replica.hasStartedOnCurrentDisk());
-    }
-
-    /** Returns true while the comparison lacks an equal checksum from the voter peerId, unless the local disk has stalled. */
-    public boolean needsConfirmationFrom(int peerId) {
-        return follower.getComparison().needsConfirmationFrom(peerId)
-                && !context.measureDiskHealth().isStalled();
-    }
-
-    public boolean hasFinishedComparison() {
-        return follower.getComparison().isFinished();
+    public ShardDigests getDigests() {
+        return new ShardDigests(context, log, follower.getLabels());
     }
 
     public boolean hasLoadedLabels() {
@@ -367,17 +334,12 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
-    public void handleComparison(int senderId, ComparisonMessage message) {
-        follower.getComparison()
-                .handleMessage(senderId, message, context.measureDiskHealth().isStalled());
-    }
-
     public void handleRankingRequest(int senderId, RankingScan.Request request) {
         rankingScanner.handleRequest(senderId, request);
     }
 
     public void handleFetchedAssignments(RecoveryCheckMessage.Assignments assignments) {
-        if (recoveryCheck != null && isReadyForAudit()) {
+        if (recoveryCheck != null && replica.isLeader()) {
             recoveryCheck.handleAssignments(assignments.update(), assignments.trimmedVersion());
         }
     }
@@ -404,7 +366,7 @@ public final class ShardReplica implements StateMachine {
                 shardId,
                 labels.isLoaded(),
                 context.measureDiskHealth().isStalled(),
-                isReadyForAudit(),
+                replica.isLeader(),
                 log.getCutIndex(),
                 Math.max(labels.getVersion(), labels.getNewestBlock().version()),
                 labels.getNewestBlock().version(),
@@ -493,20 +455,12 @@ public final class ShardReplica implements StateMachine {
 
     private void startRecoveryCheck() {
         stopLeading();
-        edgeComparison.startIfDue();
         recoveryCheck = new ShardRecoveryCheck(
                 context, shardId, replica, log, follower, this::startLeading, this::handleFailedCheck);
     }
 
-    /** Either recovery check ends the need for the {@link EdgeComparison}, so both wait for it, but not for a stalled disk. */
-    private boolean isReadyForAudit() {
-        return replica.isLeader()
-                && (!edgeComparison.isUnconfirmed()
-                        || context.measureDiskHealth().isStalled());
-    }
-
     private boolean canServeDeltas() {
-        return replica.isInGroupHistory() && hasConfirmedHistory();
+        return replica.isInGroupHistory() && hasLoadedLabels();
     }
 
     private void runAsLeader(Caller caller, Consumer<ShardLeader> task) {
@@ -614,7 +568,6 @@ public final class ShardReplica implements StateMachine {
     }
 
     private void sendProgress() {
-        edgeComparison.startIfDue();
         sendStageProgress();
         if (replica.getLeaderId() != Replica.NO_LEADER) {
             context.send(

@@ -1,7 +1,6 @@
 package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.protocol.message.CallResponse;
-import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageRouter;
@@ -35,7 +34,6 @@ public final class ShardRoutes {
     private void addHandlers() {
         addHandler(ShardUpdate.class, ShardUpdate::shardId, (shard, _, update) -> shard.handleUpdate(update));
         addHandler(ReplicaMessage.class, ReplicaMessage::shardId, ShardReplica::handleMessage);
-        addHandler(ComparisonMessage.class, ComparisonMessage::shardId, ShardReplica::handleComparison);
         addHandler(
                 WitnessMessage.class,
                 WitnessMessage::shardId,

@@ -46,6 +46,8 @@ class MessageCodecTest {
     private static final List<ShippingStatus.DestinationLimit> LAGGING_DESTINATIONS =
             List.of(new ShippingStatus.DestinationLimit(5, new ShippingStatus.Limit(2, 6)));
 
+    private static final MigrationMessage.Probe PROBE =
+            new MigrationMessage.Probe(MigrationMessage.Probe.Kind.EDGES, 1, 2, 3);
     private static final List<Message> MESSAGES = List.of(
             new Message.Replication(PAYLOAD),
             new CallRequest(1, 2, new GroupRequest.Probe(3)),
@@ -106,7 +108,7 @@ class MessageCodecTest {
                             6,
                             -7,
                             new HandoverPositions(List.of(new Shipment.Watermark(5, 6, 7)), List.of(8L), 9)))),
-            new StreamMessage.ClusterOverview(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7)), 8),
+            new StreamMessage.ClusterOverview(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7)), 8, 9),
             new RootCommand.ChangeOperation(new OperationChange.Claim(1, 2, 3, -4)),
             new CallRequest(
                     1, Placement.ROOT, new GroupRequest.ManageOperations(new OperationRequest.ReadStatuses("a"))),
@@ -128,8 +130,7 @@ class MessageCodecTest {
                             "",
                             new LogPosition(3, 9),
                             new Membership(List.of(0), List.of()),
-                            List.of(new LogPosition(2, 5))),
-                    List.of(1, 2)),
+                            List.of(new LogPosition(2, 5)))),
             new RecoveryEpochsMessage.Announcement(
                     new RecoveryEpochs(List.of(new RecoveryEpochs.Gap(new VersionGap(3, 1L << 45), 4))),
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
@@ -182,9 +183,31 @@ class MessageCodecTest {
                     new RankingScan.Result(new RankingScan.Request(1, 2), 3, List.of(new HeavyUpdate(4, 6, 5)), 7)),
             new ReplicaMessage.HistoryProgress(1, 2, true, true, false),
             new ReplicaMessage.StageProgress(1, 2, 3),
-            new ComparisonMessage.Query(1, 2),
-            new ComparisonMessage.Abstention(1, true),
-            new ComparisonMessage.Checksum(1, 2, ComparisonMessage.Checksum.NO_BLOCK, -5),
+            new RootCommand.RaiseClusterVersion(6),
+            new MigrationMessage.Query(1, "a", -2, List.of(PROBE), 3),
+            new MigrationMessage.Report(
+                    List.of(1),
+                    "a",
+                    new MigrationMessage.Inventory(
+                            -1,
+                            2,
+                            -3,
+                            4,
+                            RecoveryEpochs.INITIAL,
+                            List.of(new MigrationMessage.ReplicaExtent(
+                                    5,
+                                    "b",
+                                    new Checkpoint(
+                                            "",
+                                            new LogPosition(3, 9),
+                                            new Membership(List.of(0), List.of()),
+                                            List.of()),
+                                    List.of(new MigrationMessage.TermRange(1, 2, 3)),
+                                    6,
+                                    7,
+                                    8))),
+                    List.of(new MigrationMessage.Digest(PROBE, -9)),
+                    10),
             new StageRequest.AppendEdges(1, 2, Bytes.EMPTY),
             new StageRequest.SealEdges(1, 2, LoadReceipts.EMPTY.withCount(3, 4)),
             new StageRequest.AppendChunks(1, 2, List.of(new byte[] {3})),

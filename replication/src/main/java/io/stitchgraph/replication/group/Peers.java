@@ -93,12 +93,6 @@ public final class Peers {
         return contacts.containsKey(serverId);
     }
 
-    /** See {@code Replica.isPeerResponsive}. */
-    public boolean isResponsive(int serverId) {
-        Contact contact = contacts.get(serverId);
-        return contact != null && loop.getNanoTime() - contact.roundTripStartNanos() < CONTACT_TIMEOUT_NANOS;
-    }
-
     public boolean isPresent(int serverId) {
         return isReachable(serverId) && isConnected(serverId);
     }

@@ -157,11 +157,6 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
-    public boolean hasStartedOnCurrentDisk() {
-        return verifier.hasStartedOnCurrentDisk();
-    }
-
-    @Override
     public boolean hasCommittedInCurrentTerm() {
         return log.getPosition(log.getCommitIndex()).term() == log.getTerm();
     }
@@ -174,11 +169,6 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     @Override
     public List<Integer> getVoters() {
         return log.getMembership().voters();
-    }
-
-    @Override
-    public boolean isPeerResponsive(int serverId) {
-        return peers.isResponsive(serverId);
     }
 
     @Override
@@ -365,6 +355,11 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
                     onRecorded.accept(hasRecord);
                 })
                 .probeVoters();
+    }
+
+    @Nullable
+    String findStateDamage() {
+        return driver.isAwaitingReplacement() ? null : driver.getDamage();
     }
 
     boolean isReplaying() {

@@ -28,6 +28,7 @@ import io.stitchgraph.replication.message.Message;
 import io.stitchgraph.replication.message.MessageCodec;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -99,6 +100,16 @@ public final class ReplicationHost {
         Directory directory = platform.dataDirectory().openDirectory(LogStore.DIRECTORY_NAME);
         LogRecovery.bindSegments(directory, FileBinding.computeForServer(platform, serverId));
         CheckpointStore.sealCheckpoints(platform, directory.openDirectory(CheckpointStore.DIRECTORY_NAME));
+    }
+
+    /**
+     * Deletes the entries that are kept for absent replicas. A replica whose log ends before the others' checkpoints then takes a
+     * checkpoint, which replaces the entries that a migration cannot compare. Call it before {@link #open}. Blocks.
+     */
+    public static void deleteArchives(Platform platform) {
+        Directory directory = platform.dataDirectory().openDirectory(LogStore.DIRECTORY_NAME);
+        directory.deleteEntry(ArchiveStore.DIRECTORY_NAME);
+        directory.sync();
     }
 
     /** Returns the server's scrubber, to which the owners of other files add them. */
@@ -250,6 +261,17 @@ public final class ReplicationHost {
     public boolean isReplaying(int groupId) {
         GroupReplica replica = replicas.get(groupId);
         return replica != null && replica.isReplaying();
+    }
+
+    /** Returns the log of one of {@link #getStoredGroupIds}. The caller must not change it. */
+    public GroupLog getStoredLog(int groupId) {
+        return Objects.requireNonNull(store.findStoredLog(groupId));
+    }
+
+    /** Returns why the group's replica cannot read its checkpoint, or null. */
+    public @Nullable String findStateDamage(int groupId) {
+        GroupReplica replica = replicas.get(groupId);
+        return replica == null ? null : replica.findStateDamage();
     }
 
     /** Stops the group's replica, if it was started, and deletes its state. The group may be started here again. */

@@ -88,6 +88,7 @@ public final class DiskVerifier {
     /** Whether this is the group's first start, which leaves nothing to audit. */
     private boolean isFounding;
 
+    /** Whether the replica started on a verified disk that the volatile marker showed to be the last one used. */
     private final boolean hasStartedOnCurrentDisk;
 
     /** The confirmer in the stop record of this start, for as long as that record can still verify the disk. */
@@ -129,11 +130,6 @@ public final class DiskVerifier {
 
     public boolean isVerified() {
         return isVerified;
-    }
-
-    /** See {@link Replica#hasStartedOnCurrentDisk}. */
-    public boolean hasStartedOnCurrentDisk() {
-        return hasStartedOnCurrentDisk;
     }
 
     /** Returns the disk state to report to the peers. */

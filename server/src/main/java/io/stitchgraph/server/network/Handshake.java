@@ -3,12 +3,14 @@ package io.stitchgraph.server.network;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import java.util.List;
 
 /**
  * The first frame in each direction. The initiator sends it first. The acceptor answers any server of its cluster, also
  * one that it refuses, so that both can tell why.
  *
+ * @param clusterVersions those at which the sender can run
  * @param settings the values that must be equal on all servers
  * @param areSettingsConfirmed true if the sender's data directory is bound to them
  * @param verdict what the acceptor's placement says about the initiator
@@ -18,6 +20,7 @@ record Handshake(
         String clusterId,
         int senderId,
         int receiverId,
+        ClusterVersionRange clusterVersions,
         long placementEpoch,
         List<String> settings,
         boolean areSettingsConfirmed,
@@ -26,8 +29,8 @@ record Handshake(
     /** The limit for the initiator's handshake. */
     static final int MAX_BYTES = 1024;
 
-    /** Covers the framing and every message inside a frame. */
-    private static final int WIRE_VERSION = 7;
+    /** Covers this record and the framing. Releases before 0.6.0 have lower ones. The messages follow the cluster version. */
+    private static final int WIRE_VERSION = 8;
 
     enum Verdict {
         ADMITTED,
@@ -36,13 +39,15 @@ record Handshake(
     }
 
     byte[] encode() {
-        return new ByteWriter()
+        ByteWriter writer = new ByteWriter()
                 .writeInt(WIRE_VERSION)
                 .writeString(clusterId)
                 .writeVarint(senderId)
-                .writeVarint(receiverId)
+                .writeVarint(receiverId);
+        return clusterVersions
+                .encode(writer)
                 .writeVarint(placementEpoch)
-                .writeList(settings, (value, writer) -> writer.writeString(value))
+                .writeList(settings, (value, out) -> out.writeString(value))
                 .writeBoolean(areSettingsConfirmed)
                 .writeVarint(verdict.ordinal())
                 .writeBytes(refusalFrame)
@@ -54,7 +59,8 @@ record Handshake(
         var reader = new ByteReader(frame);
         int wireVersion = reader.readInt();
         if (wireVersion != WIRE_VERSION) {
-            throw new CorruptDataException("peer has wireVersion=" + wireVersion + ", expected " + WIRE_VERSION);
+            throw new CorruptDataException("peer has wireVersion=" + wireVersion + ", expected " + WIRE_VERSION
+                    + "; a server of release 0.5.0 or earlier must be stopped and upgraded");
         }
         if (!reader.readString().equals(expectedClusterId)) {
             throw new CorruptDataException("peer belongs to another cluster");
@@ -69,6 +75,7 @@ record Handshake(
                 expectedClusterId,
                 senderId,
                 receiverId,
+                ClusterVersionRange.decode(reader),
                 reader.readVarint(),
                 reader.readList(ByteReader::readString),
                 reader.readBoolean(),

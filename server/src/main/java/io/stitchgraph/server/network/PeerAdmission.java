@@ -1,6 +1,7 @@
 package io.stitchgraph.server.network;
 
 import io.stitchgraph.platform.Membership;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,6 +93,7 @@ public final class PeerAdmission {
                 clusterId,
                 serverId,
                 receiverId,
+                ClusterVersionRange.SUPPORTED,
                 Math.max(0, membership.epoch()),
                 List.copyOf(settings.values()),
                 listener.areSettingsConfirmed(),
@@ -105,6 +107,10 @@ public final class PeerAdmission {
         int peerId = handshake.senderId();
         if (isRemoved) {
             return "this server was removed from the cluster";
+        }
+        if (!handshake.clusterVersions().overlaps(ClusterVersionRange.SUPPORTED)) {
+            return "server %d supports cluster version %s, and this server %s; upgrade the one with the lower version"
+                    .formatted(peerId, handshake.clusterVersions(), ClusterVersionRange.SUPPORTED);
         }
         if (!admitsPeer(peerId, handshake.placementEpoch())) {
             return "server %d is not in the placement of epoch %d".formatted(peerId, membership.epoch());

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.Network;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.server.platform.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -266,7 +267,15 @@ class TcpNetworkTest {
 
     private static Handshake createHandshake(int senderId) {
         return new Handshake(
-                TestEndpoint.CLUSTER_ID, senderId, 0, 0, List.of(), true, Handshake.Verdict.ADMITTED, new byte[0]);
+                TestEndpoint.CLUSTER_ID,
+                senderId,
+                0,
+                ClusterVersionRange.SUPPORTED,
+                0,
+                List.of(),
+                true,
+                Handshake.Verdict.ADMITTED,
+                new byte[0]);
     }
 
     private static byte[] encodeHandshake(int senderId) {

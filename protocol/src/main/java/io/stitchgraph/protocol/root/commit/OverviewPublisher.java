@@ -18,7 +18,7 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
- * Publishes the shards' leaders, the graph's totals and the revision of the operations for one {@link RootLeader}. No
+ * Publishes the shards' leaders, the graph's totals, the revision of the operations and the cluster version for one {@link RootLeader}. No
  * safety property depends on them. Owned by the event loop.
  */
 final class OverviewPublisher {
@@ -76,7 +76,7 @@ final class OverviewPublisher {
     }
 
     /** Sends nothing if the overview is unchanged. */
-    void publishOverview(Totals totals, long operationRevision) {
+    void publishOverview(Totals totals, long operationRevision, int clusterVersion) {
         long nowNanos = context.getNanoTime();
         List<Integer> leaderIds = IntStream.range(0, context.settings().shardCount())
                 .mapToObj(shardId -> {
@@ -96,7 +96,8 @@ final class OverviewPublisher {
                 totals.nodeCount(),
                 totals.componentCount(),
                 totals.largestComponents(),
-                operationRevision);
+                operationRevision,
+                clusterVersion);
         if (!createOverview.apply(oldOverview.overviewId()).equals(oldOverview)) {
             StreamMessage.ClusterOverview overview =
                     createOverview.apply(context.platform().random().nextLong());

@@ -4,6 +4,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.core.merge.Stitcher;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Publisher;
@@ -67,6 +68,9 @@ public final class RootLeader {
         if (state.getMetadata().idEpochs().isEmpty()) {
             enqueueCommand(new RootCommand.StartIdEpochs(
                     context.platform().random().nextLong() & ClusterMetadata.IdEpoch.TAG_MASK));
+        }
+        if (state.getClusterVersion() == 0) {
+            enqueueCommand(new RootCommand.RaiseClusterVersion(ClusterVersionRange.SUPPORTED.min()));
         }
         maintenance.runSoon();
     }
@@ -195,7 +199,7 @@ public final class RootLeader {
         publisher.removeLapsedSubscribers();
         state.readStitcher(OverviewPublisher.Totals::new, totals -> {
             if (replica.getTerm() == term) {
-                overviews.publishOverview(totals, state.getOperations().revision());
+                overviews.publishOverview(totals, state.getOperations().revision(), state.getClusterVersion());
             }
         });
         state.readStitcher(Stitcher::requestRankingScans, overviews::sendRankingRequests);

@@ -14,7 +14,8 @@ import java.util.List;
 
 /** The part of the root's replicated state that maintains the {@link ClusterMetadata} and holds the operations. Owned by the event loop. */
 final class MetadataState {
-    private static final int FORMAT_VERSION = 1;
+    /** Format 1 has no cluster version. */
+    private static final int FORMAT_VERSION = 2;
 
     /** The sequence number of each home shard's last label at version. */
     private record LabelCounts(long version, int[] sequences) {
@@ -34,6 +35,7 @@ final class MetadataState {
     private ClusterMetadata metadata;
     private RootStage stage = RootStage.NONE;
     private OperationTable operations = OperationTable.EMPTY;
+    private int clusterVersion;
     /** Counts from this object's creation. Only the leader uses it, to match its steps with their commits. */
     private long restoreStepCount;
 
@@ -50,7 +52,7 @@ final class MetadataState {
 
     static MetadataState decode(ByteReader reader) {
         int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
             throw new IllegalStateException(
                     "the root's ledger has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
         }
@@ -58,6 +60,7 @@ final class MetadataState {
         state.recoveryState = RecoveryState.decode(reader);
         state.operations = OperationTable.decode(reader);
         state.stage = RootStage.decode(reader);
+        state.clusterVersion = formatVersion == 1 ? 0 : reader.readVarint32();
         return state;
     }
 
@@ -67,6 +70,11 @@ final class MetadataState {
         recoveryState.encode(writer);
         operations.encode(writer);
         stage.encode(writer);
+        writer.writeVarint(clusterVersion);
+    }
+
+    int getClusterVersion() {
+        return clusterVersion;
     }
 
     RootStage getStage() {
@@ -113,6 +121,8 @@ final class MetadataState {
                 restoreStepCount++;
             }
             case RootCommand.SkipVersions(VersionGap gap) -> applyGap(gap);
+            case RootCommand.RaiseClusterVersion raise ->
+                clusterVersion = Math.max(clusterVersion, raise.clusterVersion());
             case RootCommand.FenceShard fence -> recoveryState.applyFence(fence);
             case RootCommand.StartIdEpochs start -> {
                 if (metadata.idEpochs().isEmpty()) {

@@ -111,6 +111,11 @@ public final class RootState {
         return metadata.getMetadata();
     }
 
+    /** Returns 0 until the first leader of release 0.6.0 or later has logged one. */
+    public int getClusterVersion() {
+        return metadata.getClusterVersion();
+    }
+
     public OperationTable getOperations() {
         return metadata.getOperations();
     }

@@ -47,7 +47,6 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     private final DeltaSources sources;
     private final HistoryRepair repair;
     private final HistoryGuard guard;
-    private final HistoryComparison comparison;
     private final StageLoader stageLoader;
     private final Runnable onStageProgress;
     private final CoalescingTask watchdog;
@@ -99,7 +98,6 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
         permit = resources.deltaBudget().getFetchLimiter().createPermit(fetchTask::runSoon);
         labels = new LabelStore(context, resources, shardId, directory, worker, scrubber, this);
         guard = new HistoryGuard(context.view(), shardId, labels);
-        comparison = new HistoryComparison(context, shardId, labels, this::resumeStream);
         sources = new DeltaSources(context, resources, shardId, labels);
         repair = new HistoryRepair(context, resources, labels, sources);
         stageLoader = new StageLoader(
@@ -119,10 +117,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
 
     @Override
     public void handleActivationPrepared() {
-        resumeStream();
-    }
 
-    private void resumeStream() {
         applyOutOfOrderUpdates();
         runWaiters();
         fetchDeltas();
@@ -135,7 +130,6 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
 
     @Override
     public void handleLoaded() {
-        comparison.start();
         stageLoader.scheduleStep();
         applyOutOfOrderUpdates();
         fetchDeltas();
@@ -148,10 +142,6 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
 
     public HistoryGuard getGuard() {
         return guard;
-    }
-
-    public HistoryComparison getComparison() {
-        return comparison;
     }
 
     public LabelStore getLabels() {
@@ -177,10 +167,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
 
     /** Returns true if this replica follows the stream, and has on disk all that it had to catch up on, without gaps. */
     public boolean isCaughtUp() {
-        return !isBehind()
-                && labels.getDurableVersion() >= firstCurrentBlockVersion
-                && labels.describeDamage() == null
-                && !comparison.isUnconfirmed();
+        return !isBehind() && labels.getDurableVersion() >= firstCurrentBlockVersion && labels.describeDamage() == null;
     }
 
     public boolean hasApplied(long version) {
@@ -239,7 +226,6 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
         fetchTask.close();
         permit.release();
         repair.close();
-        comparison.close();
         stageLoader.close();
         labels.close();
     }
@@ -301,7 +287,6 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
 
     private boolean applyUpdate(ShardUpdate update) {
         return resources.deltaBudget().hasCapacity(labels.getUnsyncedBytes())
-                && !comparison.isUnconfirmed()
                 && guard.admitUpdate(update)
                 && prepareStages(update)
                 && labels.applyUpdate(update);
@@ -408,10 +393,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     }
 
     private boolean canFetch() {
-        return labels.isLoaded()
-                && !guard.hasLostVersion()
-                && !comparison.isUnconfirmed()
-                && !stageLoader.isActivating();
+        return labels.isLoaded() && !guard.hasLostVersion() && !stageLoader.isActivating();
     }
 
     private void sendFetch() {

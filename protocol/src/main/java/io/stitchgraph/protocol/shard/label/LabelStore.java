@@ -269,7 +269,7 @@ public final class LabelStore implements Scrubber.Target {
     }
 
     /** Passes the checksum of all blocks up to maxVersion, or nothing if a gap hides it. maxVersion must not exceed {@link #getVersion}. */
-    void computeChecksum(long maxVersion, Consumer<Optional<HistoryChecksum>> onDone) {
+    public void computeChecksum(long maxVersion, Consumer<Optional<HistoryChecksum>> onDone) {
         HistoryChecksum checksum = stored.checksum();
         if (maxVersion >= durableVersion && checksum.lastVersion() == durableVersion) {
             onDone.accept(Optional.of(checksum.addBlocks(unsyncedBlocks, maxVersion)));

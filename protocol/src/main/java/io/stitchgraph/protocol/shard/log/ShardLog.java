@@ -20,6 +20,7 @@ import io.stitchgraph.protocol.shard.ban.BanFence;
 import io.stitchgraph.protocol.shard.stage.ChunkStore;
 import io.stitchgraph.protocol.shard.stage.ShardStages;
 import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.storage.edge.EdgeSnapshot;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.MergeRule;
 import java.util.ArrayDeque;
@@ -135,6 +136,11 @@ public final class ShardLog {
 
     public BanFence getBanFence() {
         return banFence;
+    }
+
+    /** Returns every record of the store of bans, or null if it cannot be read. */
+    public @Nullable EdgeSnapshot openBanSnapshot() {
+        return banRecords.openSnapshot(WriteBatch.NO_LOOKUPS);
     }
 
     public BanDecisionStore getBanDecisions() {

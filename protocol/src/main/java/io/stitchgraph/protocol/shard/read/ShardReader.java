@@ -35,23 +35,18 @@ public final class ShardReader {
     private final Replica replica;
     private final DeltaFollower follower;
     private final ShardLog log;
-    private final EdgeComparison edgeComparison;
     private final IntFunction<@Nullable ShardReader> localReaders;
     private final NodeBatch nodeBatch = new NodeBatch();
     /** For each key of nodeBatch, the version at which its summary is requested, or NO_SUMMARY. */
     private final LongArrayList summaryVersions = new LongArrayList();
 
     public ShardReader(
-            Replica replica,
-            DeltaFollower follower,
-            ShardLog log,
-            EdgeComparison edgeComparison,
-            IntFunction<@Nullable ShardReader> localReaders) {
+            Replica replica, DeltaFollower follower, ShardLog log, IntFunction<@Nullable ShardReader> localReaders) {
+
         this.localReaders = localReaders;
         this.replica = replica;
         this.follower = follower;
         this.log = log;
-        this.edgeComparison = edgeComparison;
     }
 
     public void handleLookup(Caller caller, GroupRequest.Lookup lookup) {
@@ -110,11 +105,7 @@ public final class ShardReader {
     }
 
     boolean isServing() {
-        return replica.isVerified()
-                && replica.hasMajorityContact()
-                && log.isRestored()
-                && !follower.getComparison().isUnconfirmed()
-                && !edgeComparison.isUnconfirmed();
+        return replica.isVerified() && replica.hasMajorityContact() && log.isRestored();
     }
 
     /** Returns null unless this replica may answer, and has no history that the root lacks. */
