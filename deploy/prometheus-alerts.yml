@@ -43,11 +43,15 @@ groups:
         expr: >-
           sum by (job) (rate(stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"}[1m])
             or (irate(stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"}[5m])
-              and stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"})) > 0
+              and stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"}))
+          / sum by (job) (rate(stitchgraph_request_errors_total[1m])
+            or rate(stitchgraph_request_duration_seconds_count[1m])
+            or (irate(stitchgraph_request_errors_total[5m]) and stitchgraph_request_errors_total)
+            or (irate(stitchgraph_request_duration_seconds_count[5m]) and stitchgraph_request_duration_seconds_count)) > 0.05
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value | humanize }} requests a second fail; a group may have no majority."
+          summary: "{{ $value | humanizePercentage }} of the requests fail; a group may have no majority."
 
       - alert: StitchgraphOverloaded
         expr: >-

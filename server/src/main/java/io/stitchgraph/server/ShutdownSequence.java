@@ -22,7 +22,10 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
     private static final Logger LOGGER = LoggerFactory.getLogger(ShutdownSequence.class);
 
     /** The longest time for leadership and clients to move, during which the server still serves everything. */
-    private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(Long.getLong("stitchgraph.drainMillis", 3000));
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+    /** The shortest time for which the port stays open. A pause in its requests does not show that a load balancer has noticed. */
+    private static final Duration MIN_DRAIN_DURATION = Duration.ofMillis(Long.getLong("stitchgraph.drainMillis", 0));
 
     /** The longest time for which the drain waits until the server is restartable. For supervisors that cannot ask first. */
     private static final Duration RESTARTABLE_TIMEOUT =
@@ -46,6 +49,7 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
             LOGGER.info("draining");
             loop.execute(() -> protocol.setDraining(true));
             HandoverState state = waitForHandover();
+            Thread.sleep(MIN_DRAIN_DURATION.minusNanos(System.nanoTime() - startNanos));
             boolean hasFinished = http.drainRequests(REQUEST_TIMEOUT);
             recordStop();
             LOGGER.info(

@@ -107,6 +107,20 @@ class AlertRulesIT {
                 "RunawayMerge", "stitchgraph_graph_largest_component_nodes{", "50000x42 0x4 50000x57 90000x15")));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"1m", "60001ms"})
+    void ignoresFewTimeoutsAmongManySuccesses(String interval) throws Exception {
+        checkAlerts(
+                Map.of(
+                        "RequestsFailing",
+                        List.of(
+                                new Series(
+                                        "stitchgraph_request_errors_total{call='edges',code='DEADLINE_EXCEEDED',",
+                                        "0+100x60 7000+1000x60"),
+                                new Series("stitchgraph_request_duration_seconds_count{call='edges',", "0+10000x120"))),
+                interval);
+    }
+
     @Test
     void ignoresLastFailureOfServerThatHasStopped() throws Exception {
         checkAlerts(Map.ofEntries(createCase(

@@ -67,6 +67,26 @@ class DrainIT {
         assertThat(readLog(0)).contains("handoverState=NO_SUCCESSOR");
     }
 
+    @Test
+    void keepsPortOpenForDrainMillisDespitePausesInRequests() throws Exception {
+        ProcessBuilder start = Commands.prepareMinimumHeapCluster(path, 3, 3, TestPorts.reserveRange());
+        start.environment().merge("STITCHGRAPH_SERVER_JAVA_OPTS", " -Dstitchgraph.drainMillis=8000", String::concat);
+        Commands.runProcess(start, 0);
+        LocalCluster cluster = LocalCluster.open(path);
+        ProcessHandle process = ProcessHandle.of(cluster.getPid(0)).orElseThrow();
+
+        process.destroy();
+        Thread.sleep(4500);
+
+        assertThat(fetchProbeStatus(cluster, 0, "ready")).isEqualTo(503);
+        try (var client =
+                new StitchgraphClient(new ClientOptions(cluster.getUrls().subList(0, 1)).setHttpOnly(true))) {
+            assertThat(client.writeEdges(List.of(new Edge("user:1", "card:1")))).isPositive();
+        }
+        process.onExit().join();
+        assertThat(readLog(0)).contains("handoverState=COMPLETE");
+    }
+
     private static StitchgraphClient createClient(LocalCluster cluster, int serverId) {
         return new StitchgraphClient(new ClientOptions(List.of(cluster.getUrls().get(serverId))));
     }
