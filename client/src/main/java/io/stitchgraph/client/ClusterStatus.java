@@ -35,35 +35,6 @@ public record ClusterStatus(
     /** The group id of the root. A shard's group id is its shard id. */
     public static final int ROOT_GROUP_ID = 4096;
 
-    /** Creates a status without a release or server states, as a server before 0.4.0 gives it. */
-    public ClusterStatus(
-            int serverId,
-            boolean ready,
-            long version,
-            long placementEpoch,
-            List<Server> servers,
-            Group root,
-            List<Group> shards,
-            List<LocalReplica> replicas,
-            Graph graph,
-            String json) {
-        this(
-                serverId,
-                ready,
-                version,
-                placementEpoch,
-                servers,
-                root,
-                shards,
-                replicas,
-                graph,
-                json,
-                null,
-                0,
-                Map.of(),
-                null);
-    }
-
     /** Returns {@link ServerState#UNKNOWN} for an id that is not in servers. */
     public ServerState getServerState(int id) {
         return serverStates.getOrDefault(id, ServerState.UNKNOWN);

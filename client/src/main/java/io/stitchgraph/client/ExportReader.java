@@ -10,12 +10,6 @@ public final class ExportReader extends ExportIterator<ExportRecord> {
         super(stream, "edge");
     }
 
-    /** Declared here because programs compiled against release 0.3.0 link to this return type. */
-    @Override
-    public ExportRecord next() {
-        return super.next();
-    }
-
     /** Returns the number of edges read so far. */
     public long getEdgeCount() {
         return getItemCount();

@@ -53,9 +53,6 @@ class ReleasedDataIT {
                     .as("the version after the upgrade's gap")
                     .isGreaterThan(1L << 22);
             checkBanDecisions(client);
-            if (release.equals("0.1.0")) {
-                checkCursors(client);
-            }
         } finally {
             server.destroyForcibly().waitFor();
         }
@@ -107,21 +104,6 @@ class ReleasedDataIT {
                 .isEmpty();
         assertThat(client.readComponent("node:0", ReadMode.FRESH).component().bannedCount())
                 .isEqualTo(2);
-    }
-
-    /** Release 0.1.0 returned these cursors after the first 130 items of node:0's component. */
-    private static void checkCursors(StitchgraphClient client) {
-        var members = client.readNextMemberPage("AQCBIK4CggEBACsL8kZHnCTfWQ", 1000);
-        var edges = client.readNextEdgePage(
-                "AQKBIK4CggEBJQAjARzB_uWSMY_iB25vZGU6OTkIbm9kZToxMDAEbGlua5FcKGsAKGlxGFqDZmc", 1000);
-        ReadMode mode = ReadMode.pinned(members.version());
-
-        assertThat(members.items())
-                .isEqualTo(client.readMemberPage("node:0", false, 1000, mode)
-                        .items()
-                        .subList(130, 301));
-        assertThat(edges.items())
-                .isEqualTo(client.readEdgePage("node:0", 1000, mode).items().subList(130, 300));
     }
 
     private static boolean isReady(StitchgraphClient client) {

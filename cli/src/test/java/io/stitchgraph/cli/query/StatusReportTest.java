@@ -84,7 +84,11 @@ class StatusReportTest {
                         leader.shards(),
                         List.of(new LocalReplica(5, false, 1, 42, null)),
                         leader.graph(),
-                        "{}"));
+                        "{}",
+                        leader.release(),
+                        leader.oldestVersion(),
+                        Map.of(),
+                        null));
 
         assertThat(formatReport(new ClusterHealth(statuses.get(0), statuses), false))
                 .contains("Health HEALTHY");

@@ -28,8 +28,6 @@ public record ListingCursor(
     static final byte[] START = new byte[0];
 
     private static final int FORMAT_VERSION = 2;
-    /** Release 0.1.0 listed one shard at a time. Its cursors stay valid, as every version stays readable. */
-    private static final int SINGLE_SHARD_FORMAT_VERSION = 1;
 
     /** @param skipCount the items after position that were on earlier pages */
     record OpenShard(int shardId, byte[] position, int skipCount) {
@@ -69,23 +67,16 @@ public record ListingCursor(
         try {
             byte[] bytes = Base64.getUrlDecoder().decode(text);
             var reader = new ByteReader(bytes);
-            int formatVersion = reader.readByte();
+            if (reader.readByte() != FORMAT_VERSION) {
+                return null;
+            }
             var kind = GroupRequest.Scan.Kind.values()[reader.readVarintBelow(GroupRequest.Scan.Kind.values().length)];
             long label = reader.readVarint();
             long version = reader.readVarint();
             long listedCount = reader.readVarint();
             int shardCount = partitioner.getShardCount();
-            List<OpenShard> openShards;
-            int minUnopenedShardId;
-            if (formatVersion == SINGLE_SHARD_FORMAT_VERSION) {
-                openShards = List.of(OpenShard.decode(reader, shardCount));
-                minUnopenedShardId = openShards.getFirst().shardId() + 1;
-            } else if (formatVersion == FORMAT_VERSION) {
-                openShards = reader.readList(shardReader -> OpenShard.decode(shardReader, shardCount));
-                minUnopenedShardId = reader.readVarintBelow(shardCount + 1);
-            } else {
-                return null;
-            }
+            List<OpenShard> openShards = reader.readList(shardReader -> OpenShard.decode(shardReader, shardCount));
+            int minUnopenedShardId = reader.readVarintBelow(shardCount + 1);
             boolean isIntact = partitioner.hashKey(bytes, 0, reader.getPosition()) == reader.readLong();
             return isIntact && label > 0 && Labels.getHomeShard(label) < shardCount && !reader.hasRemaining()
                     ? new ListingCursor(kind, label, version, listedCount, openShards, minUnopenedShardId)
