@@ -403,7 +403,7 @@ final class Call<T> {
         }
         CallWindow window = route.findWindow(attempt.endpoint());
         if (window != null) {
-            window.recordSuccess();
+            window.recordSuccess(System.nanoTime());
         }
         if (attempt.isBudgeted()) {
             // A retry that succeeds was no waste, so the calls that an outage has delayed can all follow it.

@@ -20,18 +20,38 @@ final class CallWindow {
     /** The limit ends this long after the last refusal. Successes usually make it irrelevant much sooner. */
     private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Without a success for this long, the refusals have another cause than load, such as a full disk. */
+    private static final long SERVING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final @Nullable CallWindow slowerWindow;
     private int inFlightCount;
     private double size;
     private long refusalNanos;
+    private long successNanos;
     private @Nullable StitchgraphException refusal;
+
+    /** @param slowerWindow while it is full, this one refuses too. Its own faster calls would otherwise take all capacity. */
+    CallWindow(@Nullable CallWindow slowerWindow, long nowNanos) {
+        this.slowerWindow = slowerWindow;
+        successNanos = nowNanos - SERVING_NANOS;
+    }
 
     /** Returns null if the call has a slot, which it must release, and else the error to report. */
     synchronized @Nullable StitchgraphException tryAcquire(long nowNanos) {
-        if (isLimited(nowNanos) && inFlightCount >= size) {
-            return refusal;
+        StitchgraphException error = findRefusal(nowNanos);
+        if (error == null && slowerWindow != null && inFlightCount >= MIN_SIZE) {
+            error = slowerWindow.findOverloadRefusal(nowNanos);
         }
-        inFlightCount++;
-        return null;
+        inFlightCount += error == null ? 1 : 0;
+        return error;
+    }
+
+    private synchronized @Nullable StitchgraphException findRefusal(long nowNanos) {
+        return isLimited(nowNanos) && inFlightCount >= size ? refusal : null;
+    }
+
+    private synchronized @Nullable StitchgraphException findOverloadRefusal(long nowNanos) {
+        return nowNanos - successNanos < SERVING_NANOS ? findRefusal(nowNanos) : null;
     }
 
     synchronized void release() {
@@ -42,7 +62,8 @@ final class CallWindow {
         return refusal != null && nowNanos - refusalNanos < LIMIT_NANOS;
     }
 
-    synchronized void recordSuccess() {
+    synchronized void recordSuccess(long nowNanos) {
+        successNanos = nowNanos;
         size += GROWTH_PER_SUCCESS;
     }
 

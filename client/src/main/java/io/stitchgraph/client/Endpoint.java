@@ -25,8 +25,8 @@ final class Endpoint {
     final IoLoop loop;
 
     // A server that lacks disk space refuses only writes.
-    final CallWindow readWindow = new CallWindow();
-    final CallWindow writeWindow = new CallWindow();
+    final CallWindow writeWindow = new CallWindow(null, System.nanoTime());
+    final CallWindow readWindow = new CallWindow(writeWindow, System.nanoTime());
 
     private final long promptNanos;
     private volatile Health health = Health.HEALTHY;

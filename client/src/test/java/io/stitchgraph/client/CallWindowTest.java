@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class CallWindowTest {
-    private final CallWindow window = new CallWindow();
+    private final CallWindow window = new CallWindow(null, 0);
 
     /** Returns how many of offeredCount calls got a slot. */
     private int acquireSlots(int offeredCount, long nowNanos) {
@@ -40,6 +40,20 @@ class CallWindowTest {
     }
 
     @Test
+    void holdsBackReadsBesideFullWindowOnlyIfWritesSucceed() {
+        CallWindow reads = new CallWindow(window, 0);
+        window.recordRefusal("busy", 0);
+        acquireSlots(1000, 0);
+        for (int index = 0; index < 10; index++) {
+            assertThat(reads.tryAcquire(0)).isNull();
+        }
+
+        window.recordSuccess(0);
+        acquireSlots(1000, 0);
+        assertThat(reads.tryAcquire(0)).hasMessageContaining("busy");
+    }
+
+    @Test
     void keepsServerBusyWithFewerRefusalsThanSuccesses() {
         int capacity = 100;
         for (int round = 0; round < 100; round++) {
@@ -48,7 +62,7 @@ class CallWindowTest {
                 if (index < sentCount - capacity) {
                     window.recordRefusal("busy", round);
                 } else {
-                    window.recordSuccess();
+                    window.recordSuccess(round);
                 }
                 window.release();
             }

@@ -49,9 +49,13 @@ public final class SpikeBenchmark implements Callable<Integer> {
     private enum Count {
         SCHEDULED,
         IN_TIME,
+        PAYMENTS_IN_TIME,
         ATTEMPTS,
         REFUSALS
     }
+
+    /** The future of sender tells whether the answer is right. */
+    private record Check(boolean isPayment, Supplier<CompletableFuture<Boolean>> sender) {}
 
     private record Step(int firstInterval, int seconds) {}
 
@@ -108,12 +112,14 @@ public final class SpikeBenchmark implements Callable<Integer> {
         for (double multiple : multiples) {
             Step spike = runStep(multiple * capacity, spikeSeconds);
             Step recovery = runStep(NORMAL_LOAD * capacity, spikeSeconds);
-            results.add("x%s goodput_percent %.0f attempts_per_check %.1f recovery_seconds %.1f"
-                    .formatted(
-                            multiple,
-                            100 * getRate(spike, Count.IN_TIME) / capacity,
-                            getRate(spike, Count.ATTEMPTS) / getRate(spike, Count.SCHEDULED),
-                            findRecoverySeconds(recovery)));
+            results.add(
+                    "x%s goodput_percent %.0f payment_goodput_percent %.0f attempts_per_check %.1f recovery_seconds %.1f"
+                            .formatted(
+                                    multiple,
+                                    100 * getRate(spike, Count.IN_TIME) / capacity,
+                                    100 * getRate(spike, Count.PAYMENTS_IN_TIME) / (capacity * (1 - readShare)),
+                                    getRate(spike, Count.ATTEMPTS) / getRate(spike, Count.SCHEDULED),
+                                    findRecoverySeconds(recovery)));
             printSeries("spike", spike, capacity);
             printSeries("recovery", recovery, capacity);
         }
@@ -146,7 +152,7 @@ public final class SpikeBenchmark implements Callable<Integer> {
 
     private void repeatChecks(AsyncStitchgraph view, long endNanos) {
         if (System.nanoTime() - endNanos < 0) {
-            createCheck(view).get().whenCompleteAsync((_, failure) -> {
+            createCheck(view).sender().get().whenCompleteAsync((_, failure) -> {
                 addCount(System.nanoTime(), failure == null ? Count.IN_TIME : Count.REFUSALS);
                 repeatChecks(view, endNanos);
             });
@@ -205,13 +211,15 @@ public final class SpikeBenchmark implements Callable<Integer> {
         }
     }
 
-    /** Half of the payments repeat an earlier one. The supplier's future tells whether the answer is right. */
-    private Supplier<CompletableFuture<Boolean>> createCheck(AsyncStitchgraph view) {
+    /** Half of the payments repeat an earlier one. */
+    private Check createCheck(AsyncStitchgraph view) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         long oldAccount = random.nextLong(storedAccountCount.get() + 1);
         if (random.nextDouble() < readShare) {
-            return () -> view.readComponent("card:" + oldAccount, ReadMode.FRESH)
-                    .thenApply(result -> isValidSize(result.component().size()));
+            return new Check(
+                    false,
+                    () -> view.readComponent("card:" + oldAccount, ReadMode.FRESH)
+                            .thenApply(result -> isValidSize(result.component().size())));
         }
         boolean isNew = random.nextBoolean();
         // Numbers follow the successes, so that a repeat names a stored account also while most payments fail.
@@ -219,11 +227,13 @@ public final class SpikeBenchmark implements Callable<Integer> {
         String card = "card:" + account;
         List<Edge> edges =
                 List.of(new Edge("account:" + account, card), new Edge("account:" + account, "device:" + account / 3));
-        return () -> view.writeEdges(edges, List.of(card)).thenApply(result -> {
-            storedAccountCount.addAndGet(isNew ? 1 : 0);
-            long size = result.components().getFirst().size();
-            return size >= 3 && isValidSize(size);
-        });
+        return new Check(
+                true,
+                () -> view.writeEdges(edges, List.of(card)).thenApply(result -> {
+                    storedAccountCount.addAndGet(isNew ? 1 : 0);
+                    long size = result.components().getFirst().size();
+                    return size >= 3 && isValidSize(size);
+                }));
     }
 
     /** A component has one device and up to three accounts with their cards. */
@@ -231,13 +241,16 @@ public final class SpikeBenchmark implements Callable<Integer> {
         return size == 0 || size == 3 || size == 5 || size == 7;
     }
 
-    private void sendCheck(Supplier<CompletableFuture<Boolean>> check, long dueNanos, int remainingRetryCount) {
+    private void sendCheck(Check check, long dueNanos, int remainingRetryCount) {
         addCount(dueNanos, Count.ATTEMPTS);
-        check.get().whenComplete((isRight, failure) -> {
+        check.sender().get().whenComplete((isRight, failure) -> {
             if (failure == null) {
                 wrongAnswerCount.addAndGet(isRight ? 0 : 1);
                 if (System.nanoTime() - dueNanos <= TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
                     addCount(dueNanos, Count.IN_TIME);
+                    if (check.isPayment()) {
+                        addCount(dueNanos, Count.PAYMENTS_IN_TIME);
+                    }
                 }
                 return;
             }
