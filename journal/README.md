@@ -95,6 +95,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [The Java client's streams, routing and deadlines](client-routing.md)
 - [Parsing, header detection and resuming in import](import-parsing.md)
 - [Key columns and input formats in import](import-key-columns.md)
+- [Rules for each row instead of guesses from a sample](import-row-rules.md)
 - [A restore that is whole or refuses](restore.md)
 
 ## Testing

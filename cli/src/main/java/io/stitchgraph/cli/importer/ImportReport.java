@@ -4,9 +4,9 @@ import static io.stitchgraph.platform.TerminalText.escapeText;
 import static io.stitchgraph.platform.TerminalText.formatCount;
 
 import io.stitchgraph.client.RestoreStatus;
-import io.stitchgraph.importer.read.BanSet;
-import io.stitchgraph.importer.read.ExportSummary;
-import io.stitchgraph.importer.read.RecordSink;
+import io.stitchgraph.importer.record.BanSet;
+import io.stitchgraph.importer.record.ExportSummary;
+import io.stitchgraph.importer.record.RecordSink;
 import io.stitchgraph.importer.write.ClusterWriter;
 import io.stitchgraph.importer.write.RestoreSession;
 import java.io.PrintWriter;

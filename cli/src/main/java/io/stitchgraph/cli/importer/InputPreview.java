@@ -3,8 +3,8 @@ package io.stitchgraph.cli.importer;
 import static io.stitchgraph.platform.TerminalText.escapeText;
 
 import io.stitchgraph.client.Edge;
-import io.stitchgraph.importer.read.BanSet;
-import io.stitchgraph.importer.read.RecordSink;
+import io.stitchgraph.importer.record.BanSet;
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;

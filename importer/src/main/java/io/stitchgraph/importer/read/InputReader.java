@@ -1,6 +1,30 @@
 package io.stitchgraph.importer.read;
 
-import io.stitchgraph.importer.read.ColumnMapping.KeyColumn;
+import io.stitchgraph.importer.column.ColumnMapping;
+import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
+import io.stitchgraph.importer.column.ColumnNames;
+import io.stitchgraph.importer.column.ColumnRules;
+import io.stitchgraph.importer.column.ColumnSelector;
+import io.stitchgraph.importer.column.FieldShapes;
+import io.stitchgraph.importer.column.IdSpaces;
+import io.stitchgraph.importer.column.InputOptions;
+import io.stitchgraph.importer.column.TableSample;
+import io.stitchgraph.importer.csv.GraphFormats;
+import io.stitchgraph.importer.csv.HeaderFile;
+import io.stitchgraph.importer.csv.TextTable;
+import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.importer.file.InputFailure;
+import io.stitchgraph.importer.file.InputFiles;
+import io.stitchgraph.importer.file.PartNames;
+import io.stitchgraph.importer.file.Unpacker;
+import io.stitchgraph.importer.format.ExportVisitor;
+import io.stitchgraph.importer.format.InputText;
+import io.stitchgraph.importer.format.JsonLinesParser;
+import io.stitchgraph.importer.format.JsonTable;
+import io.stitchgraph.importer.format.ParquetTable;
+import io.stitchgraph.importer.record.RecordSink;
+import io.stitchgraph.importer.record.RowMapper;
+import io.stitchgraph.importer.record.Table;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -35,7 +59,7 @@ public final class InputReader implements Unpacker.Visitor {
         }
 
         /**
-         * Reads every source to its end, reports the bad rows, and returns all records but the edges.
+         * Reads every source to its end, where its checksum is, reports the bad rows, and returns all records but the edges.
          *
          * @param createConsumer returns the consumer for the source at an index
          */
@@ -45,7 +69,6 @@ public final class InputReader implements Unpacker.Visitor {
             var sink = new RecordSink(options, _ -> {}, errorWriter, maxBadRowCount);
             readInParallel(
                     sink, createConsumer, (index, sourceSink) -> readSource(index, sourceSink, new AtomicLong()));
-            files.verifyChecksums();
             return sink;
         }
 

@@ -1,5 +1,10 @@
 package io.stitchgraph.importer.read;
 
+import io.stitchgraph.importer.column.InputOptions;
+import io.stitchgraph.importer.column.Row;
+import io.stitchgraph.importer.column.TableSample;
+import io.stitchgraph.importer.file.InputFailure;
+import io.stitchgraph.importer.file.PartNames;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -5,7 +5,7 @@ import io.stitchgraph.client.BanStates;
 import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
-import io.stitchgraph.importer.read.BanSet;
+import io.stitchgraph.importer.record.BanSet;
 import java.io.PrintWriter;
 import java.util.LinkedHashSet;
 import java.util.List;

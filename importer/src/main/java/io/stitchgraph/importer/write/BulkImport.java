@@ -12,7 +12,7 @@ import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.importer.read.InputReader;
-import io.stitchgraph.importer.read.RecordSink;
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

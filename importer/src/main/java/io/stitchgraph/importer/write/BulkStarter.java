@@ -7,7 +7,7 @@ import io.stitchgraph.client.LoadPart;
 import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
-import io.stitchgraph.importer.read.InputFiles;
+import io.stitchgraph.importer.file.InputFiles;
 
 /**
  * Starts or joins a part of a bulk load. Nothing identifies a pipe's content in advance, and staged edges cannot be

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.client.BanStates;
 import io.stitchgraph.client.StitchgraphClient;
-import io.stitchgraph.importer.read.BanSet;
+import io.stitchgraph.importer.record.BanSet;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,10 +1,10 @@
 package io.stitchgraph.importer.write;
 
 import io.stitchgraph.client.Edge;
-import io.stitchgraph.importer.read.InputFiles;
+import io.stitchgraph.importer.file.InputFiles;
+import io.stitchgraph.importer.file.Unpacker;
 import io.stitchgraph.importer.read.InputReader;
-import io.stitchgraph.importer.read.RecordSink;
-import io.stitchgraph.importer.read.Unpacker;
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;

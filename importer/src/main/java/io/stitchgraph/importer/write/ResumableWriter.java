@@ -1,7 +1,7 @@
 package io.stitchgraph.importer.write;
 
 import io.stitchgraph.client.Edge;
-import io.stitchgraph.importer.read.RecordSink;
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

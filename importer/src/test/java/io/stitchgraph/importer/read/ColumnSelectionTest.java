@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.stitchgraph.importer.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

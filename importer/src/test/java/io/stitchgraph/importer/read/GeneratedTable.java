@@ -1,5 +1,6 @@
 package io.stitchgraph.importer.read;
 
+import io.stitchgraph.importer.format.InputText;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

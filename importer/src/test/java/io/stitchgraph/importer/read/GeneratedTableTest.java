@@ -2,7 +2,9 @@ package io.stitchgraph.importer.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.importer.file.InputFailure;
 import io.stitchgraph.importer.read.GeneratedTable.Defect;
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

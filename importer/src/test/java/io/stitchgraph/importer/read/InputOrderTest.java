@@ -3,7 +3,10 @@ package io.stitchgraph.importer.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stitchgraph.client.BanChange;
+import io.stitchgraph.importer.column.InputOptions;
+import io.stitchgraph.importer.file.InputFiles;
+import io.stitchgraph.importer.format.InputText;
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -109,22 +112,6 @@ class InputOrderTest extends InputTestBase {
                 .hasMessageContainingAll(olderName + ":2", newerName + ":2", "--oldest-first");
         assertThat(parseFiles(files, "--oldest-first").getBans().getBannedNodes())
                 .containsExactly("a:1");
-    }
-
-    @Test
-    void ignoresLastChangeOfSalvageThatNewerExportLacks() {
-        for (List<Long> versions : List.of(List.of(5L, 10L), List.of(10L, 5L))) {
-            var bans = new BanSet();
-            for (long version : versions) {
-                bans.addChange(new BanChange("a:1", true, 4), true);
-                if (version == 5) {
-                    bans.addChange(new BanChange("a:1", false, 5), true);
-                }
-                bans.closeExport();
-            }
-
-            assertThat(bans.getBannedNodes()).containsExactly("a:1");
-        }
     }
 
     @ParameterizedTest

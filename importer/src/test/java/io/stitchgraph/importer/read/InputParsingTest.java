@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.importer.column.InputOptions;
+import io.stitchgraph.importer.format.InputText;
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

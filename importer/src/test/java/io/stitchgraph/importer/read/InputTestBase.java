@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.importer.column.InputOptions;
+import io.stitchgraph.importer.file.InputFiles;
+import io.stitchgraph.importer.format.InputText;
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -3,6 +3,9 @@ package io.stitchgraph.importer.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stitchgraph.importer.file.InputFailure;
+import io.stitchgraph.importer.format.InputText;
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,0 +1,57 @@
+package io.stitchgraph.importer.column;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The meaning of a table's columns. All indexes are zero-based.
+ *
+ * @param keys the source and then the targets of a row's edges, or the one node of a row in a ban list
+ * @param valueIndex the column with the edge type, or in a ban list with the ban state; NONE if there is none
+ */
+public record ColumnMapping(List<KeyColumn> keys, int valueIndex) {
+    public static final int NONE = -1;
+
+    /**
+     * A column of keys.
+     *
+     * @param prefix null if no option gives one
+     * @param edgeType the type of the edges that end at this column, or null for the row's type
+     */
+    public record KeyColumn(
+            int index, @Nullable String prefix, @Nullable String edgeType) {
+        public String createKey(String cell) {
+            return prefix == null ? cell : prefix.concat(cell);
+        }
+    }
+
+    public boolean isBanList() {
+        return keys.size() == 1;
+    }
+
+    public boolean usesColumn(int index) {
+        return index == valueIndex || isKeyColumn(index);
+    }
+
+    public boolean isKeyColumn(int index) {
+        return keys.stream().anyMatch(key -> key.index() == index);
+    }
+
+    public String describeMapping(TableSample table) {
+        String first = table.describeColumn(keys.getFirst().index());
+        String targets = keys.stream()
+                .skip(1)
+                .map(key -> table.describeColumn(key.index()))
+                .collect(Collectors.joining(" and "));
+        long unusedCount = IntStream.range(0, table.width())
+                .filter(index -> !usesColumn(index))
+                .count();
+        return (isBanList() ? "ban list, node is " + first : "source is " + first + ", target is " + targets)
+                + (valueIndex == NONE
+                        ? ""
+                        : (isBanList() ? ", banned is " : ", type is ") + table.describeColumn(valueIndex))
+                + (unusedCount == 0 ? "" : "; unused columns: " + unusedCount);
+    }
+}

@@ -1,0 +1,152 @@
+package io.stitchgraph.importer.csv;
+
+import io.stitchgraph.importer.column.ColumnMapping;
+import io.stitchgraph.importer.column.FieldShapes;
+import io.stitchgraph.importer.column.InputOptions;
+import io.stitchgraph.importer.column.Row;
+import io.stitchgraph.importer.column.TableSample;
+import io.stitchgraph.importer.csv.RowReader.TextRow;
+import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.importer.format.InputText;
+import io.stitchgraph.importer.record.RowMapper;
+import io.stitchgraph.importer.record.Table;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A CSV, TSV or whitespace-separated table. The constructor decides its delimiter and header, once, at its top. */
+public final class TextTable implements Table {
+    /** The first line of a KONECT file in which each column numbers its own kind of node. */
+    private static final Pattern BIPARTITE_DECLARATION = Pattern.compile("% bip\\b");
+
+    private final InputText text;
+    private final InputOptions options;
+    private final TextDialect dialect;
+    private final TableSample sample;
+    private final int fieldCount;
+
+    /** 0 if there is no header, or if it is in another file. */
+    private final long headerLineNumber;
+
+    /** headerFile is an earlier input that consists of the header for this one, or null. */
+    public TextTable(InputText text, InputOptions options, @Nullable TextTable headerFile) throws IOException {
+        this.text = text;
+        this.options = options;
+        this.dialect = headerFile == null
+                ? TextDialect.detect(text, options)
+                : TextDialect.splitTop(text, options, headerFile.dialect.delimiter());
+        List<Row> rows = dialect.rows();
+        if (rows.isEmpty()) {
+            throw dialect.quotingError() != null
+                    ? dialect.quotingError()
+                    : new InputException(
+                            text.lineOffset() + 1,
+                            "found only comments at the start of the file; pass --skip-lines N to skip them, or"
+                                    + " --no-comments if they are rows");
+        }
+        if (!options.isBanList && rows.stream().allMatch(row -> row.fields().size() < 2)) {
+            throw new InputException(
+                    rows.getFirst().lineNumber(),
+                    "expected at least 2 columns but found 1; pass --delimiter CHAR if another character separates"
+                            + " them, or --bans if this is a list of nodes to ban");
+        }
+        HeaderDetector detector = new HeaderDetector(rows, options);
+        Row header;
+        if (headerFile != null && detector.findNamedHeader() == null) {
+            header = headerFile.sample.header();
+            headerLineNumber = 0;
+        } else {
+            GraphFormats.checkNotMatrix(rows);
+            header = detector.findHeader(dialect.comments());
+            headerLineNumber = header == null ? 0 : header.lineNumber();
+        }
+        List<Row> dataRows = rows.stream()
+                .filter(row -> row.lineNumber() > headerLineNumber)
+                .filter(row -> header == null || !row.fields().equals(header.fields()))
+                .toList();
+        Row first = header != null ? header : detector.getFirstRow();
+        this.fieldCount = first.fields().size();
+        int width = header == null && !options.getKeyColumns().isEmpty()
+                ? fieldCount
+                : Math.max(first.getWidth(), Math.min(fieldCount, options.isBanList ? 1 : 2));
+        this.sample = new TableSample(header, dataRows, width, options::isMissing);
+    }
+
+    @Override
+    public TableSample getSample() {
+        return sample;
+    }
+
+    @Override
+    public String describeFormat() {
+        String header = headerLineNumber > 0 ? "header on line " + headerLineNumber : "header from an earlier file";
+        return dialect.describeDialect() + ", " + (sample.header() == null ? "no header" : header);
+    }
+
+    @Override
+    public void checkMapping(ColumnMapping mapping) throws InputException {
+        for (Row comment : dialect.comments()) {
+            if (!mapping.isBanList()
+                    && BIPARTITE_DECLARATION
+                            .matcher(String.join(" ", comment.fields()))
+                            .lookingAt()
+                    && mapping.keys().stream()
+                            .allMatch(key ->
+                                    key.prefix() == null && !sample.hasOnly(key.index(), FieldShapes::isTypedKey))) {
+                throw new InputException(
+                        comment.lineNumber(),
+                        "'% bip' states that the columns hold different kinds of ids, and without prefixes equal ids"
+                                + " would be one node; pass --source-prefix PREFIX --target-prefix PREFIX");
+            }
+        }
+    }
+
+    public boolean usesHeaderFile() {
+        return sample.header() != null && headerLineNumber == 0;
+    }
+
+    public boolean hasOnlyHeader() {
+        return headerLineNumber > 0 && sample.rows().isEmpty();
+    }
+
+    @Override
+    public void readRows(RowMapper mapper) throws IOException {
+        var rules = new TextRowRules(sample, mapper.getMapping(), dialect.delimiter(), fieldCount, options);
+        var laterHeaders = new LaterHeaders(sample, mapper.getMapping(), options);
+        var reader = new RowReader(text.reader(), dialect.delimiter(), text.lineOffset(), options);
+        for (TextRow textRow = reader.readRow(); textRow != null; textRow = reader.readRow()) {
+            Row row = textRow.row();
+            if (row.lineNumber() <= headerLineNumber
+                    || isSkippedComment(textRow)
+                    || laterHeaders.isRepeatedHeader(textRow)) {
+                continue;
+            }
+            String error = rules.findError(textRow);
+            if (error == null && text.reader().isCutAtBlockBoundary() && reader.isAtEnd()) {
+                error = "the input ends without a line end at a multiple of 4096 bytes; it may be truncated, and"
+                        + " otherwise add the line end";
+            }
+            if (error == null) {
+                mapper.acceptRow(row);
+            } else {
+                mapper.rejectRow(row, error);
+            }
+        }
+        laterHeaders.checkWordRows();
+    }
+
+    /** Without an option, comments precede the header or the first row, and are no row such as "# 12 Elm St,5001". */
+    private boolean isSkippedComment(TextRow textRow) {
+        if (!textRow.isMarked() || options.hasComments != null) {
+            return textRow.isMarked();
+        }
+        List<String> fields = textRow.row().fields();
+        return textRow.row().lineNumber() < dialect.rows().getFirst().lineNumber()
+                && (dialect.delimiter() == RowReader.WHITESPACE
+                        || fields.size() != fieldCount
+                        || fields.stream()
+                                .skip(1)
+                                .noneMatch(cell -> FieldShapes.isInteger(cell) || FieldShapes.isTypedKey(cell)));
+    }
+}

@@ -1,0 +1,101 @@
+package io.stitchgraph.importer.record;
+
+import io.stitchgraph.client.BanChange;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The final ban state of each node in the input. Exports only add: a node is banned if any export has it banned at its
+ * version. A row of a ban list is a new decision, and so follows every export.
+ */
+public final class BanSet {
+    /**
+     * What the input says about one node.
+     *
+     * @param listRow the deciding row of the ban lists
+     * @param hasExportBan true if the node's last change in some export is a ban
+     * @param hasExportUnban true if its last change in some export is an unban
+     * @param createsNode true if the node must exist even if it ends unbanned
+     */
+    public record State(
+            @Nullable BanChange listRow, boolean hasExportBan, boolean hasExportUnban, boolean createsNode) {
+        public boolean isFromExport() {
+            return listRow == null;
+        }
+
+        public boolean banned() {
+            return listRow != null ? listRow.banned() : hasExportBan;
+        }
+
+        private State mergeWith(State later) {
+            return new State(
+                    selectListRow(listRow, later.listRow),
+                    hasExportBan || later.hasExportBan,
+                    hasExportUnban || later.hasExportUnban,
+                    createsNode || later.createsNode);
+        }
+    }
+
+    /** The lines of an export have no order. */
+    private static final BinaryOperator<BanChange> LAST_CHANGE =
+            BinaryOperator.maxBy(Comparator.comparingLong(BanChange::version).thenComparing(BanChange::banned));
+
+    private final Map<String, State> states = new LinkedHashMap<>();
+    private final Map<String, BanChange> openExportChanges = new LinkedHashMap<>();
+
+    /** A change from an export counts once {@link #closeExport} has followed it. */
+    void addChange(BanChange change, boolean isFromExport) {
+        if (isFromExport) {
+            openExportChanges.merge(change.node(), change, LAST_CHANGE);
+        } else {
+            addState(change.node(), new State(change, false, false, change.banned()));
+        }
+    }
+
+    void closeExport() {
+        openExportChanges.forEach(
+                (node, change) -> addState(node, new State(null, change.banned(), !change.banned(), true)));
+        openExportChanges.clear();
+    }
+
+    void addAll(BanSet later) {
+        later.states.forEach(this::addState);
+    }
+
+    public State getState(String node) {
+        return Objects.requireNonNull(states.get(node));
+    }
+
+    public List<String> getBannedNodes() {
+        return selectNodes(State::banned);
+    }
+
+    /** Returns the nodes that a ban list unbans. An export unbans none. */
+    public List<String> getUnbannedNodes() {
+        return selectNodes(state -> !state.isFromExport() && !state.banned());
+    }
+
+    public List<String> selectNodes(Predicate<State> filter) {
+        return states.entrySet().stream()
+                .filter(entry -> filter.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private void addState(String node, State state) {
+        states.merge(node, state, State::mergeWith);
+    }
+
+    /** The later row wins, unless both have a version and its version is lower. */
+    private static @Nullable BanChange selectListRow(@Nullable BanChange earlier, @Nullable BanChange later) {
+        return later == null || (earlier != null && later.version() > 0 && later.version() < earlier.version())
+                ? earlier
+                : later;
+    }
+}

@@ -1,0 +1,124 @@
+package io.stitchgraph.importer.record;
+
+import io.stitchgraph.client.BanChange;
+import io.stitchgraph.importer.column.ColumnMapping;
+import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
+import io.stitchgraph.importer.column.ColumnRules;
+import io.stitchgraph.importer.column.FieldShapes;
+import io.stitchgraph.importer.column.IdSpaces;
+import io.stitchgraph.importer.column.InputOptions;
+import io.stitchgraph.importer.column.Row;
+import io.stitchgraph.importer.column.TableSample;
+import io.stitchgraph.importer.file.InputException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the rows of a table into edges or ban changes. */
+public final class RowMapper {
+    private final ColumnMapping mapping;
+    private final KeyColumn[] keys;
+    private final IdSpaces.RowCheck idCheck;
+    private final ColumnRules columnRules;
+    private final InputOptions options;
+    private final RecordSink sink;
+
+    public RowMapper(
+            TableSample table,
+            ColumnMapping mapping,
+            IdSpaces.RowCheck idCheck,
+            InputOptions options,
+            RecordSink sink) {
+        this.columnRules = new ColumnRules(table, mapping, options);
+        this.idCheck = idCheck;
+        this.mapping = mapping;
+        this.keys = mapping.keys().toArray(KeyColumn[]::new);
+        this.options = options;
+        this.sink = sink;
+    }
+
+    public ColumnMapping getMapping() {
+        return mapping;
+    }
+
+    public boolean readsColumn(int index) {
+        return mapping.usesColumn(index) || idCheck.readsColumn(index) || columnRules.readsEveryColumn();
+    }
+
+    public void acceptRow(Row row) throws IOException {
+        idCheck.checkRow(row);
+        columnRules.addRow(row);
+        if (mapping.isBanList()) {
+            acceptBanChange(row);
+        } else if (options.skipsMissingCells()) {
+            acceptPresentCells(row);
+        } else {
+            sink.acceptEdge(row.lineNumber(), getKey(row, keys[0]), getKey(row, keys[1]), getType(row, keys[1]));
+        }
+    }
+
+    /** Follows the last row. Throws if a whole column is not what the mapping takes it for. */
+    public void checkColumns() throws InputException {
+        columnRules.checkColumns();
+    }
+
+    public void rejectRow(Row row, String reason) throws InputException {
+        sink.rejectRow(row.lineNumber(), reason);
+    }
+
+    /** Links the first cell that is present to the later ones, so a row without its source stays connected. */
+    private void acceptPresentCells(Row row) throws IOException {
+        String source = null;
+        for (KeyColumn column : keys) {
+            String key = getKey(row, column);
+            if (options.isMissing(key)) {
+                sink.countMissingCell();
+            } else if (sink.checkKey(row.lineNumber(), "column " + (column.index() + 1), key)) {
+                if (source == null) {
+                    source = key;
+                } else {
+                    sink.acceptCheckedKeys(row.lineNumber(), source, key, getType(row, column));
+                }
+            }
+        }
+    }
+
+    private void acceptBanChange(Row row) throws IOException {
+        String node = getKey(row, keys[0]);
+        Boolean isBanned = mapping.valueIndex() == ColumnMapping.NONE
+                ? Boolean.TRUE
+                : FieldShapes.parseBoolean(row.getField(mapping.valueIndex()));
+        if (options.skipsMissingCells() && options.isMissing(node)) {
+            sink.countMissingCell();
+        } else if (isBanned == null) {
+            rejectRow(row, "column " + (mapping.valueIndex() + 1) + " must be true or false, yes or no, or 1 or 0");
+        } else {
+            checkPrefix(row, node);
+            sink.acceptBanChange(row.lineNumber(), new BanChange(node, isBanned, 0));
+        }
+    }
+
+    /** Beside prefixes for edges, a node without one of them may be the bare id of a node of those edges. */
+    private void checkPrefix(Row row, String node) throws InputException {
+        if (!options.isBanList
+                && options.changesKeys()
+                && !options.isMissing(node)
+                && !(FieldShapes.isTypedKey(node) && options.hasPrefixOf(node))) {
+            throw new InputException(
+                    row.lineNumber(),
+                    "the prefixes of edges do not apply to a ban list, and the node '" + node + "' has none of them;"
+                            + " import the list first, in a run of its own, with --bans and any --node-prefix it needs");
+        }
+    }
+
+    private static String getKey(Row row, KeyColumn column) {
+        return column.createKey(row.getField(column.index()));
+    }
+
+    private @Nullable String getType(Row row, KeyColumn target) {
+        if (target.edgeType() != null) {
+            return target.edgeType();
+        }
+        String type = mapping.valueIndex() == ColumnMapping.NONE ? "" : row.getField(mapping.valueIndex());
+        return type.isEmpty() ? options.type : type;
+    }
+}

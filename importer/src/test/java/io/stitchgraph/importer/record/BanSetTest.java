@@ -1,0 +1,25 @@
+package io.stitchgraph.importer.record;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.client.BanChange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BanSetTest {
+    @Test
+    void ignoresLastChangeOfSalvageThatNewerExportLacks() {
+        for (List<Long> versions : List.of(List.of(5L, 10L), List.of(10L, 5L))) {
+            var bans = new BanSet();
+            for (long version : versions) {
+                bans.addChange(new BanChange("a:1", true, 4), true);
+                if (version == 5) {
+                    bans.addChange(new BanChange("a:1", false, 5), true);
+                }
+                bans.closeExport();
+            }
+
+            assertThat(bans.getBannedNodes()).containsExactly("a:1");
+        }
+    }
+}
