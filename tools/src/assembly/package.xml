@@ -49,7 +49,6 @@
         <include>bin/find-jdk.sh</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>journal/**</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
