@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds the shipments at a destination's leader, for one term, from their arrival until the root's cut includes their
@@ -17,6 +19,8 @@ import java.util.Set;
  * original. Owned by the event loop.
  */
 final class ShipmentReceiver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShipmentReceiver.class);
+
     private record Queued(Caller caller, Shipment shipment) {}
 
     private record Appended(Caller caller, long index) {}
@@ -31,6 +35,7 @@ final class ShipmentReceiver {
     private final ArrayDeque<Appended> appended = new ArrayDeque<>();
 
     private long pendingBytes;
+    private boolean hasLoggedGap;
 
     ShipmentReceiver(int shardId, ShardLog log, Runnable onQueued) {
         this.shardId = shardId;
@@ -62,8 +67,13 @@ final class ShipmentReceiver {
 
     void addShipment(Caller caller, Shipment shipment) {
         if (!log.getShipping().isContinuedBy(shipment)) {
-            caller.sendInvalid("shardId=%d lacks the edges of originId=%d up to fromIndex=%d"
-                    .formatted(shardId, shipment.originId(), shipment.fromIndex()));
+            String reason = "shardId=%d lacks the edges of originId=%d up to fromIndex=%d, so a disk is an older copy"
+                    .formatted(shardId, shipment.originId(), shipment.fromIndex());
+            if (!hasLoggedGap) {
+                hasLoggedGap = true;
+                LOGGER.error("{}", reason);
+            }
+            caller.sendInvalid(reason);
             return;
         }
         callers.add(caller);

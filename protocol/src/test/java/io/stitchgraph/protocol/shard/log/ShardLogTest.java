@@ -13,10 +13,12 @@ import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
 import io.stitchgraph.protocol.shard.stage.ChunkFile;
+import io.stitchgraph.storage.edge.EdgeBatch;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.testkit.SimulatedCluster;
 import java.nio.ByteBuffer;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardLogTest {
     private static final long TERM = 1;
+    private static final long SHIPPED_VERSION = 3;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final SimulatedCluster cluster = new SimulatedCluster(1);
@@ -71,6 +74,47 @@ class ShardLogTest {
         applyEntry(log, 2, List.of(new VersionAssignment(0, 1, TERM, 6)), List.of());
         assertThat(log.getBanFence().hasPendingWrites()).isFalse();
         assertThat(log.getLastUnrecordedBanVersion()).isEqualTo(6);
+    }
+
+    /** The format of the assignment's entry decides, so a replica that replays both entries agrees with one that did not. */
+    @Test
+    void putsAnEdgeOfAnEarlierReleaseIntoTheOutboxOnlyIfItsAssignmentIsNew() {
+        ShardLog log = openLog();
+        applyEntry(log, 1, List.of(), List.of(createWrite(1)));
+        applyEntry(log, 2, List.of(new VersionAssignment(0, 1, TERM, 5)), List.of(createWrite(2)));
+
+        applyShippingEntry(log, 3, List.of(new VersionAssignment(1, 2, TERM, 6)), List.of(), List.of());
+
+        assertThat(countEdges(log, 6)).isEqualTo(1);
+        assertThat(log.getShipping().getEdgeVersion()).isEqualTo(4);
+        assertThat(log.getShipping().getOutbox().getItems(0))
+                .extracting(EdgeOutbox.Item::entry)
+                .containsExactly(new Shipment.Watermark(2, TERM, 6));
+    }
+
+    @Test
+    void storesAShipmentWhoseEntryExpires() {
+        ShardLog log = openLog();
+        applyShippingEntry(log, 1, List.of(), List.of(createWrite(1)), List.of(createShipment(0, 7)));
+
+        applyShippingEntry(
+                log, 2, List.of(new VersionAssignment(0, 1, TERM, VersionAssignment.EXPIRED)), List.of(), List.of());
+
+        assertThat(countEdges(log, SHIPPED_VERSION)).isEqualTo(1);
+        assertThat(log.getShipping().getOutbox().getByteCount()).isZero();
+    }
+
+    @Test
+    void skipsADuplicateShipmentAndStopsAtOneThatFollowsAGap() {
+        ShardLog log = openLog();
+        applyShippingEntry(log, 1, List.of(), List.of(), List.of(createShipment(0, 7), createShipment(0, 6)));
+        applyShippingEntry(log, 2, List.of(), List.of(), List.of(createShipment(6, 8)));
+        assertThat(countEdges(log, SHIPPED_VERSION)).isEqualTo(2);
+        assertThat(log.isRestored()).isTrue();
+
+        applyShippingEntry(log, 3, List.of(), List.of(), List.of(createShipment(9, 10)));
+
+        assertThat(log.isRestored()).isFalse();
     }
 
     /** Release 0.5.0 appended an export to its states, and wrote a record of the kind 'l' for a request across a gap. */
@@ -201,6 +245,26 @@ class ShardLogTest {
         var edges = new ByteWriter();
         new Edge(new byte[] {(byte) ('a' + index)}, new byte[] {'a'}, new byte[] {'t'}).encode(edges);
         return new WriteBatch(WriteBatch.NO_LOOKUPS, Bytes.EMPTY, Bytes.wrap(edges), null);
+    }
+
+    /** Its one edge depends on endIndex. */
+    private static Shipment createShipment(int fromIndex, int endIndex) {
+        Bytes edge = createWrite(endIndex).edges();
+        var batch = new EdgeBatch.Writer();
+        batch.addEdges(SHIPPED_VERSION, edge.array(), edge.offset(), edge.length());
+        return new Shipment(
+                0, fromIndex, new Shipment.Watermark(endIndex, TERM, SHIPPED_VERSION), Bytes.wrap(batch.toByteArray()));
+    }
+
+    private static void applyShippingEntry(
+            ShardLog log,
+            long index,
+            List<VersionAssignment> assignments,
+            List<WriteBatch> batches,
+            List<Shipment> shipments) {
+        var records = new ShippingRecords(shipments, List.of(), 0);
+        log.applyEntry(
+                ShardEntry.decodeBytes(index, TERM, ShardEntry.encodeBytes(assignments, true, batches, records)));
     }
 
     private static void applyEntry(
