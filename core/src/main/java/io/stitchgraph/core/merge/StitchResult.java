@@ -8,6 +8,6 @@ import java.util.List;
  * The effects of one version.
  *
  * @param shardDeltas one element for each shard that has deltas
- * @param heavyUpdates one element for each live heavy component that changed
+ * @param heavyUpdates one element for each live heavy component that changed, and possibly for others
  */
 public record StitchResult(List<ShardDeltas> shardDeltas, List<HeavyUpdate> heavyUpdates) {}

@@ -88,6 +88,15 @@ public final class Stitcher {
         state.window.finishVersion(version);
     }
 
+    /** Adds the largest heavy components to the heavy updates of the version just stitched, even if they are unchanged. */
+    public void repeatHeavyUpdates(VersionBuffer buffer) {
+        buffer.heavyUpdates = Stream.concat(
+                        buffer.heavyUpdates.stream(),
+                        getLargestComponents().stream().filter(component -> component.size() >= state.heavyThreshold))
+                .distinct()
+                .toList();
+    }
+
     /** Returns true if each home shard has that many unused sequence numbers, and as many again for later writes. */
     public boolean canReserveLabels(int[] labelCounts) {
         return IntStream.range(0, labelCounts.length)

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * a time may use it.
  */
 final class EntryStitcher {
+    /** In versions. A gateway that has missed a version thus regains the giant's summary even while its home shard is down. */
+    private static final int HEAVY_REPEAT_PERIOD = 128;
+
     /** assignments has an element for each command: null unless it is a report that continues its shard's cut. stageEffects replaces the effects in the buffer. mismatch describes the first command so far that was logged for another state. */
     record Result(
             List<@Nullable VersionAssignment> assignments,
@@ -88,6 +91,9 @@ final class EntryStitcher {
             }
             boolean isReleasedEntry = ((RootCommand.Report) assignedReports.getFirst()).leaderTerm() == 0;
             stitcher.stitchVersion(++version, buffer, /* rotatesSummaries= */ !isReleasedEntry);
+            if (version % HEAVY_REPEAT_PERIOD == 0) {
+                stitcher.repeatHeavyUpdates(buffer);
+            }
         }
         return new Result(
                 assignments,
