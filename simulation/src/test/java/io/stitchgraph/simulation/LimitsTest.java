@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
@@ -44,6 +45,26 @@ class LimitsTest {
         }
 
         script.recoverAndAudit();
+    }
+
+    /** An import checks a version before each request. */
+    @Test
+    void checksRequiredVersionBesideBatchReadsAtTheirLimit() {
+        var script = new ScriptedCluster(1, 3, 1);
+        long version = script.writeEdge(0, "a", "b");
+        // With the cost of a request, 64 of these equal the limit.
+        List<byte[]> keys =
+                Stream.generate(() -> "a".getBytes(UTF_8)).limit(1016).toList();
+
+        Call<Long> check = script.client.sendCall("requireVersion", 0, DEFAULT_TIMEOUT_MILLIS, (service, callback) -> {
+            for (int index = 0; index < 64; index++) {
+                service.readComponents(
+                        keys, ReadMode.FRESH, DEFAULT_TIMEOUT_MILLIS, Callback.create(_ -> {}, (_, _) -> {}));
+            }
+            service.requireVersion(version, DEFAULT_TIMEOUT_MILLIS, callback);
+        });
+
+        assertThat(script.client.waitForCall(check).isSuccessful()).isTrue();
     }
 
     /**

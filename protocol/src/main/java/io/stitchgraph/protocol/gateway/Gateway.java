@@ -99,6 +99,7 @@ public final class Gateway implements GraphService {
     private final OperationCalls operations;
     private final Admission reads;
     private final Admission batchReads;
+    private final Admission versionChecks;
     private final Admission scans;
 
     public Gateway(ServerContext context, RootLink rootLink, Administration administration) {
@@ -124,6 +125,7 @@ public final class Gateway implements GraphService {
         operations = new OperationCalls(services);
         reads = new Admission(context, "reads");
         batchReads = new Admission(context, "reads");
+        versionChecks = new Admission(context, "checks of a required version");
         scans = new Admission(context, "listings");
     }
 
@@ -294,7 +296,7 @@ public final class Gateway implements GraphService {
 
     @Override
     public void requireVersion(long version, long timeoutMillis, Callback<Long> callback) {
-        batchReads.startRequest(
+        versionChecks.startRequest(
                 VersionCheck.createRequest(services, version, callback),
                 Admission.REQUEST_COST,
                 MAX_READ_COST,
