@@ -73,6 +73,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Many servers on one machine](shared-machines.md)
 - [Full disks, full memory and fixed limits](capacity-limits.md)
 - [One memory budget](memory-budget.md)
+- [Admitting checks by their predicted delay](load-shedding.md)
 - [Overload on real processes](overload.md)
 - [Bulk work yields to checks](bulk-queue.md)
 
@@ -93,6 +94,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 
 - [The Java client's transport and failover](client-transport.md)
 - [The Java client's streams, routing and deadlines](client-routing.md)
+- [New addresses of a host name](client-addresses.md)
 - [Parsing, header detection and resuming in import](import-parsing.md)
 - [Key columns and input formats in import](import-key-columns.md)
 - [Rules for each row instead of guesses from a sample](import-row-rules.md)

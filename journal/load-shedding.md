@@ -1,0 +1,65 @@
+# Admitting checks by their predicted delay
+
+**Problem.** Release 0.5.0 limited only the count of edges in flight, at about 5,900 payments for each server. An expired request freed
+its share, so with a timeout of 100 ms that limit needed 59,000 payments a second on one server. Below it, every request was admitted, waited longer
+than its timeout, and was dropped after work had been spent on it. Three servers on one core fell from about 6,000 answers a second to 0 to 22,
+without a 429. With retries, the collapse outlasted the spike by 40 s.
+
+The target was 80% of the capacity at three and ten times the capacity with callers that retry, without shedding anything in a failover.
+[docs/overload.md](../docs/overload.md#measured-goodput) has the results.
+
+## The signal
+
+| Option | Verdict |
+| --- | --- |
+| A smaller fixed limit | Right for one machine size and one timeout only. |
+| The delay of this server's event loop | Not built. It never mistakes a stall for load, but misses a slow root, a peer or a disk. |
+| CoDel on the latency of calls | Not built. It needs a target, and a slow zone or disk exceeds any fixed one. |
+| Throughput times a target latency | Not built. Calls that wait for a dead shard would fill that window. |
+| **Mean latency divided by the mean count in flight, times the count now** | Chosen. It is compared with each call's own timeout, so it has no setting. |
+
+The model has three special cases, each with a test in `CheckQueueTest`:
+
+- A timeout beside fast successes counts as four of them at most. Otherwise a dead shard looks like overload.
+- With at most 32 calls in flight, the latency is taken as the base, and only the rest of the timeout is shared out. Otherwise a base latency above half of the
+  timeout shrinks the limit for ever.
+- One call starts every 10 ms. Otherwise calls that hang with a long timeout leave the model without a sample.
+
+The queue is in the HTTP threads and not in the gateway, because a refusal must precede the parsing and the handoff.
+
+## Waiting instead of refusing
+
+In a stall, the count in flight rises as in a spike. No rule that was considered told them apart in the first 100 ms, so the queue does not try: a call that does not fit waits, and
+starts if the stall ends in time. Only a backlog that lasts two timeouts beside successes switches to refusals.
+
+## What failed
+
+These runs had three servers on one core of a busy machine, unless they say otherwise.
+
+- **A flood looked like a stall.** At 100,000 payments a second with three retries, receiving the calls and answering their 504s took the whole core. Nothing succeeded, so nothing
+  was refused, and the client never throttled: 450 answers a second, and none for 4 s afterwards. Now a queue that is five times what the peak rate could answer is overload too. The same
+  run then had 4,600.
+- **The client's limit expired while it was binding.** It lasted 300 ms after a refusal, which was less than its regrowth took. Each expiry let the flood through again. It now lasts 1 s.
+- **The client's limit started at the size of the flood,** and each refusal lowered it by one. On two quiet cores, HTTP kept 37% of the capacity at ten times the load, and a timeout of 500 ms kept 14%.
+  Now expired calls lower it too, and at most 4,096 calls wait for a retry. Both runs then exceeded 100%.
+- **Goodput of 200% to 260% was no success.** Those were the reads, which are faster and had their own limit, while payments starved. Reads now yield to a full write limit, in the server and
+  in the client, and the benchmark reports payments separately.
+- **Admitting up to 80% of the timeout in the normal state** shed 5% of the calls in the simulation when the base latency was 75%. It is now 100%.
+- **Not solved:** a sudden base latency of 60% of the timeout costs 12% of the calls for 0.2 s in the simulation, 75% costs about 20% for 3.4 s, and 85% costs most calls for over 6 s.
+  The base is learned only once the limit has fallen to 32 calls. Using the count at the end of a call would avoid that, but would let a spike's first 100 ms in.
+
+## Why the client must help
+
+If a refusal costs the share r of an answer, n times the capacity leaves a goodput of (1 - n r) / (1 - r). Ten times the capacity with three retries is n = 40, so 80% needs r below
+0.005, which is 0.2 µs. The existing retry budget does not apply, because a caller's retry is a new call.
+
+| Option | Verdict |
+| --- | --- |
+| Reject locally with a probability that follows the refused share | Not built. It reacts over its averaging period, and so does the recovery. |
+| A token bucket that refusals drain | Not built. While it has tokens, the whole flood passes for a round trip. |
+| **A window of calls in flight, which a refusal shrinks by 1 and a success grows by 0.5** | Chosen. Responses clock it, and refusals settle at half of the successes. |
+
+A growth of 0.25 was tried first. It needed about 300 ms to regrow after each pause of a server.
+
+The client had a collapse of its own. Its calls in flight were in a map with linear probing, where consecutive ids form one run that each removal scanned. With a `HashMap`, one client that was
+offered 160,000 payments a second completed 72,000 instead of 38,500.
