@@ -16,6 +16,8 @@ changes read every test, oracle and checker file that lost or changed lines from
 | The checker from 20 servers up | **Restored.** Each server gets the same load at any size. A lighter one needs `--delay-factor`. |
 | `WarmUpTest.preallocatesTheHeapAndFreesItAgain` | **Restored.** It counts only the bytes of threads that have ended, so no live thread can stand in for the preallocation while the test waits. |
 | `FullDiskIT.reportsDiskWithoutInodesAsFull` | **Restored** by `DiskReserveTest`, whose call fails as on an exceeded quota. It detects the planted defect in which a waiting call does not count as a full disk. |
+| Tests that assumed that versions count from 1 | They count from the cluster's [first version](version-gaps.md#a-new-cluster-begins-with-a-gap). The oracle expects no cause for that one gap. `MigrationTest` founds its foreign cluster alike, so that both have the same numbers, as in 0.3.0. |
+| Two expected failures that passed after that change | `skipsVersionsOfLostHistoryAfterClockHasGoneBack` moves both clocks an hour ahead, because a clock behind the first version is now detected. `servesNothingFromAbandonedDirectoryWithSameTerms` runs eight seeds. Both fail again. |
 
 ## From 0.4.0 to 0.5.0
 

@@ -39,4 +39,33 @@ would touch the hot path. Instead each gap raises the version by at least 2^22, 
 versions below V + 2^22. The root sends it with its stream after each gap, and after 2^21 ordinary versions. A request
 compares two numbers.
 
-**Cost.** Versions after a gap take 7 bytes as varints, and an edge run that spans a gap stores that for each later edge.
+**Cost.** Versions after a gap take 7 bytes as varints.
+
+## A new cluster begins with a gap
+
+**Problem.** A cluster that was rebuilt from source data counted from 1 again. Of 5,057 pinned reads at versions that had been logged
+on its predecessor, all got a 200, and 2,686 had the opposite decision. Only a client that also sent the cluster's id was safe.
+
+| Option | Verdict |
+| --- | --- |
+| Tell users to log the cluster id with each version | The default stays wrong, and a cluster that is founded again from the same configuration has the same id |
+| A first version in the settings | The same configuration repeats it, and every structure that starts at version 0 would need it |
+| The root's first leader logs a gap from version 0 | Chosen. It is the mechanism of recoveries, so no reader or format changes. A cluster that already has a version keeps its numbers. |
+
+The earlier cluster's versions then lie inside the gap, and get a 400. Two clusters that are founded within about 4 s of each other can
+overlap, with a probability of their version count in 2^22. Without a usable clock, the second row of the table above applies.
+
+The gap also begins a recovery epoch, which all servers must join. That was expected to delay the start. In the simulation, clusters of 3 to 30
+servers became ready at the same time as without it, within 10 ms on six seeds each.
+
+**Cost,** in the simulation with default settings, for payments of two edges among 600,000 keys, all servers together:
+
+| Servers, payments a second | Bytes between servers for each payment | Label index | Edge files | Delta history of one shard |
+| --- | --- | --- | --- | --- |
+| 3, 200 | 1,260 to 1,575 (+25%) | Equal | +0.5% | +1.1% |
+| 3, 20,000 | 665 to 703 (+6%) | Equal | +0.5% | +0.04% |
+| 9, 20,000 | 1,185 to 1,304 (+10%) | Equal | +0.5% | +0.03% |
+
+The index and the files store versions relative to a base. Messages have them as varints of 7 bytes instead of 2 or 3, and each frame has the epoch's id.
+That is 16 to 27 bytes for each frame, and the number of frames, which limits a large cluster, is the same. Every cluster that has been upgraded,
+restored or recovered already pays this.

@@ -89,7 +89,8 @@ final class RecordingClient implements AutoCloseable {
             throw new IOException(url + " answered " + response.statusCode() + ": " + response.body());
         }
         JsonNode status = Json.parseTree(response.body());
-        if (status.required("version").asLong() != 0) {
+        if (status.required("version").asLong()
+                > status.required("oldestVersion").asLong()) {
             throw new IOException("the cluster must be empty, but it has version=" + status.get("version"));
         }
         placement = Placement.parseStatus(status);

@@ -110,7 +110,9 @@ class RecoveryEpochsFilterTest {
 
     /** Server 1 has the directory of an abandoned upgrade, and server 2 is in the cluster's own history. */
     @Test
-    @ExpectedToFail("an abandoned directory looks like the root's only survivor, which an emptied voter must join")
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "an abandoned directory looks like the root's only survivor, which an emptied voter must join")
     void joinsNoAbandonedRecoveryEpochsAsEmptyRootVoter() {
         deliverFrame(1, new Attestation(new Announcement(RECOVERED, PLACEMENT), false, true, null));
         deliverFrame(2, new RecoveryCheckMessage.FetchPositions(3));
@@ -140,11 +142,17 @@ class RecoveryEpochsFilterTest {
         peerIds.forEach(id -> machines.getServer(id).crash());
         machines.getScheduler().runFor(Duration.ofSeconds(10));
 
-        deliverFrame(1, createAttestation(List.of(LogPosition.NONE)), new RecoveryCheckMessage.FetchPositions(4));
-        assertThat(server.getStatus().version()).isLessThan(4);
+        long firstVersion = server.getStatus().version();
+        var recovered = new RecoveryEpochs(List.of(
+                new RecoveryEpochs.Gap(new VersionGap(0, firstVersion), 0),
+                new RecoveryEpochs.Gap(new VersionGap(firstVersion + 4, 1L << 51), firstVersion + 4)));
+        var fetch = new RecoveryCheckMessage.FetchPositions(firstVersion + 4);
 
-        deliverFrame(1, createAttestation(List.of()), new RecoveryCheckMessage.FetchPositions(4));
-        assertThat(server.getStatus().version()).isEqualTo(4);
+        deliverFrame(1, createAttestation(recovered, List.of(LogPosition.NONE)), fetch);
+        assertThat(server.getStatus().version()).isEqualTo(firstVersion);
+
+        deliverFrame(1, createAttestation(recovered, List.of()), fetch);
+        assertThat(server.getStatus().version()).isEqualTo(firstVersion + 4);
     }
 
     @Test
@@ -199,10 +207,10 @@ class RecoveryEpochsFilterTest {
     }
 
     /** Returns an attestation without a root quorum, whose root log ends in term 50 after termEnds. */
-    private static Attestation createAttestation(List<LogPosition> termEnds) {
+    private static Attestation createAttestation(RecoveryEpochs epochs, List<LogPosition> termEnds) {
         var membership = new Membership(List.of(0, 1, 2), List.of());
         var rootLog = new Checkpoint("", new LogPosition(50, 1000), membership, termEnds);
-        return new Attestation(ANNOUNCEMENT.announcement(), false, true, rootLog);
+        return new Attestation(new Announcement(epochs, PLACEMENT), false, true, rootLog);
     }
 
     private static Placement createPlacement(long epoch) {

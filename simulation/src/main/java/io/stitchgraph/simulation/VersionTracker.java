@@ -29,9 +29,10 @@ final class VersionTracker {
         return List.copyOf(readableRanges.headMap(readableRanges.lastKey()).values());
     }
 
-    /** Returns, for each gap in ascending order, when an answer first named a version above it. */
+    /** Returns, for each gap after the one that begins the cluster, when an answer first named a version above it. */
     List<Long> listGapTimes() {
         return readableRanges.tailMap(0L, false).keySet().stream()
+                .skip(1)
                 .map(firstVersion -> observedVersions.entrySet().stream()
                         .filter(entry -> entry.getValue() >= firstVersion)
                         .findFirst()

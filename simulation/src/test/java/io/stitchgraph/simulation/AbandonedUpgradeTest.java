@@ -28,7 +28,7 @@ class AbandonedUpgradeTest {
     private static final List<Integer> INTACT_IDS = List.of(0, 1);
     private static final int ABANDONED_ID = 2;
 
-    private final ScriptedCluster script = new ScriptedCluster(1, 3, SHARD_COUNT);
+    private ScriptedCluster script = new ScriptedCluster(1, 3, SHARD_COUNT);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -148,13 +148,17 @@ class AbandonedUpgradeTest {
             value =
                     "After a rollback of every disk with its marker, both histories have the same stamp and the same terms")
     void servesNothingFromAbandonedDirectoryWithSameTerms() {
-        String lostKey = script.findKey("lost", 0);
-        abandonWritesWithSameTerms(List.of(lostKey), () -> writeToEveryShard(script, "new"))
-                .run();
-        script.cluster.startServer(ABANDONED_ID);
-        script.runFor(Duration.ofSeconds(10));
+        // Whether the positions are equal depends on the order of events.
+        for (int seed = 1; seed <= 8; seed++) {
+            script = new ScriptedCluster(seed, 3, SHARD_COUNT);
+            String lostKey = script.findKey("lost", 0);
+            abandonWritesWithSameTerms(List.of(lostKey), () -> writeToEveryShard(script, "new"))
+                    .run();
+            script.cluster.startServer(ABANDONED_ID);
+            script.runFor(Duration.ofSeconds(10));
 
-        readAbsentNode(lostKey);
+            readAbsentNode(lostKey);
+        }
     }
 
     @Test

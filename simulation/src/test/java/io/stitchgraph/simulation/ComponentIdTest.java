@@ -25,6 +25,31 @@ class ComponentIdTest {
         assertThat(firstIds).doesNotHaveDuplicates().doesNotContainAnyElementsOf(secondIds);
     }
 
+    /** The second cluster has the configuration of the first, and more versions. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, -60, 200})
+    void refusesVersionsOfClusterThatItReplaces(int clockErrorYears) {
+        var script = new ScriptedCluster(1, 3, 2);
+        List<Components> earlierWrites = writeComponents(script, "earlier");
+        var rebuilt = new GraphCluster(2, script.cluster.getSettings());
+        Duration clockError = Duration.ofDays(365L * clockErrorYears).plusMinutes(1);
+        rebuilt.getServerIds().forEach(id -> rebuilt.getServer(id).setWallClockError(clockError));
+        rebuilt.waitUntilReady();
+        var client = new RecordingClient(rebuilt);
+        for (int index = 0; index < 10 * COMPONENT_COUNT; index++) {
+            List<History.TextEdge> edges = List.of(new History.TextEdge("later:" + index, "target", "link"));
+            client.retryCall(() -> client.writeEdges(0, edges, List.of(), 5000));
+        }
+
+        assertThat(client.getObservedVersion()).isLessThan(1L << 53);
+        for (Components write : earlierWrites) {
+            var mode = new ReadMode.Pinned(write.stamp().version());
+            assertThat(client.waitForCall(client.readComponents(0, List.of("earlier:0"), mode, 5000))
+                            .describeFailure())
+                    .contains("INVALID_ARGUMENT");
+        }
+    }
+
     /** One backup is forced three times, so each history but the first has a gap at the same position. */
     @ParameterizedTest
     @ValueSource(ints = {0, -60, 200})
@@ -69,10 +94,10 @@ class ComponentIdTest {
         script.runFor(Duration.ofSeconds(2));
         script.getServer(2).crash();
         SimulatedDisk.Snapshot backup = script.getServer(2).getDisk().takeSnapshot();
-        forceBackup(script, backup, Duration.ZERO);
+        forceBackup(script, backup, Duration.ofHours(1));
         long lostVersion = writeComponents(script, "lost").getLast().stamp().version();
 
-        forceBackup(script, backup, Duration.ofHours(-1));
+        forceBackup(script, backup, Duration.ZERO);
 
         assertThat(writeComponents(script, "new").getFirst().stamp().version()).isGreaterThan(lostVersion);
     }

@@ -180,9 +180,9 @@ class ForcedVerificationTest {
         startAndForce(script, rootIds, lostIds.get(0), lostIds.get(1));
         for (int restartCount = 0; restartCount < 2; restartCount++) {
             long exportVersion = checkRootIsSuspended(script, gatewayId);
-            assertThat(exportVersion).isBetween(1L, rootVersion);
+            assertThat(exportVersion).isBetween(script.firstVersion + 1, rootVersion);
             assertThat(countExportedEdges(script, gatewayId, null, exportVersion))
-                    .isEqualTo(exportVersion);
+                    .isEqualTo(exportVersion - script.firstVersion);
             assertThat(SalvageTest.readSalvage(script, gatewayId, 0, new ReadMode.Pinned(exportVersion))
                             .sources())
                     .hasSizeGreaterThan(EDGE_COUNT)

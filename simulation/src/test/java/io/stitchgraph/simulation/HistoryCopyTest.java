@@ -25,6 +25,7 @@ class HistoryCopyTest {
     @Test
     void historyIsCopiedInSmallSteps() {
         cluster.waitUntilReady();
+        long firstVersion = cluster.getStatuses().getFirst().version();
         IntStream.range(0, 200).forEach(_ -> sendWrite());
         client.waitForAllCalls();
         cluster.getScheduler().runFor(Duration.ofSeconds(3)); // The root drops its backlog.
@@ -34,10 +35,10 @@ class HistoryCopyTest {
         cluster.startServer(2);
 
         List<Long> versionCounts = new ArrayList<>();
-        for (long version = 0; version < lastVersion; version += versionCounts.getLast()) {
+        for (long version = firstVersion; version < lastVersion; version += versionCounts.getLast()) {
             assertThat(versionCounts).hasSizeLessThan(5000);
             cluster.getScheduler().runFor(Duration.ofMillis(1));
-            versionCounts.add(getShardVersion(2) - version);
+            versionCounts.add(Math.max(firstVersion, getShardVersion(2)) - version);
         }
 
         // A peer's first answer has 2 MiB.

@@ -214,11 +214,11 @@ class MigrationTest {
         script.recoverAndAudit();
     }
 
-    /** Equal cluster ids stand for the unbound files of release 0.3.0. Every replica has the same foreign file. */
+    /** Equal cluster ids and first versions stand for the unbound files of release 0.3.0. Every replica has the same foreign file. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void stopsAtHistoryOfAnotherClusterInOnlyShard(int serverCount) {
-        byte[] foreignHistory = new DiskEditor(createSingleShard(1, List.of("foreign", "both"))
+        byte[] foreignHistory = new DiskEditor(createSingleShard(serverCount, List.of("foreign", "both"))
                         .getServer(0)
                         .getDisk())
                 .readFile("history/0/deltas");

@@ -125,7 +125,7 @@ class RestoreTest {
 
         Call<Components> read = waitFor(script.client.readComponents(serverId, List.of(key), STALE, TIMEOUT_MILLIS));
         long isolatedMillis = (script.cluster.getScheduler().getNanoTime() - isolationNanos) / 1_000_000;
-        assertThat(read.getResult().stamp().version()).isZero();
+        assertThat(read.getResult().stamp().version()).isEqualTo(script.firstVersion);
         assertThat(read.getResult().stamp().lagMillis()).isBetween(300L, isolatedMillis + 100);
         for (ReadMode mode : List.of(new ReadMode.Stale(300), STALE)) {
             assertThat(waitFor(script.client.readComponents(serverId, List.of(key), mode, TIMEOUT_MILLIS))

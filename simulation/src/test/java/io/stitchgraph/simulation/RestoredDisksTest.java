@@ -318,7 +318,7 @@ class RestoredDisksTest {
         script.runFor(Duration.ofSeconds(20));
 
         List<Call<?>> reads = new ArrayList<>();
-        for (long version = 1; version <= lostVersion; version++) {
+        for (long version = script.firstVersion + 1; version <= lostVersion; version++) {
             for (int shardId = 0; shardId < 4; shardId++) {
                 var client = new RecordingClient(script.cluster);
                 List<String> keys = List.of(script.findKey("kept", shardId));
@@ -351,8 +351,8 @@ class RestoredDisksTest {
         Call<?> freshRead = client.waitForCall(client.readComponents(1, keys, ReadMode.FRESH, 5000));
         assertThat(freshRead.describeFailure()).contains(expectedReason, "estore every disk from one moment");
         for (int shardId = 0; shardId < script.cluster.getSettings().shardCount(); shardId++) {
-            Call<?> pinnedRead = client.waitForCall(
-                    client.readComponents(1, List.of(script.findKey("kept", shardId)), new ReadMode.Pinned(4), 5000));
+            Call<?> pinnedRead = client.waitForCall(client.readComponents(
+                    1, List.of(script.findKey("kept", shardId)), new ReadMode.Pinned(script.firstVersion + 4), 5000));
             if (!pinnedRead.isSuccessful()) {
                 assertThat(pinnedRead.describeFailure()).contains("older copies");
             }

@@ -25,6 +25,8 @@ final class ScriptedCluster {
 
     final GraphCluster cluster;
     final RecordingClient client;
+    /** The version of the empty graph, with which the cluster began. */
+    final long firstVersion;
 
     ScriptedCluster(long seed, int serverCount, int shardCount) {
         this(seed, serverCount, shardCount, 25, WINDOW_ENTRY_COUNT);
@@ -48,6 +50,7 @@ final class ScriptedCluster {
         client = new RecordingClient(cluster);
         cluster.waitUntilReady();
         runFor(Duration.ofSeconds(3)); // Leadership moves to the preferred servers.
+        firstVersion = cluster.getStatuses().getFirst().version();
     }
 
     void runFor(Duration duration) {

@@ -49,7 +49,7 @@ public final class MetadataBarrier {
                 // The console reads the ends of the gap from this message, and the importer its suffix.
                 request.fail(
                         ErrorCode.INVALID_ARGUMENT,
-                        "version=%d was skipped in a recovery or a restore, like every version between %d and %d%s"
+                        "version=%d was skipped in a recovery or a restore, or precedes this cluster, like every version between %d and %d%s"
                                 .formatted(
                                         version,
                                         gap.lastReadableVersion(),

@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
+import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.state.RootState;
@@ -71,6 +72,10 @@ public final class RootLeader {
         }
         if (state.getClusterVersion() == 0) {
             enqueueCommand(new RootCommand.RaiseClusterVersion(ClusterVersionRange.SUPPORTED.min()));
+        }
+        if (state.getVersion() == 0) {
+            // A cluster that replaces an earlier one must refuse that one's versions, like those of a lost history.
+            enqueueCommand(new RootCommand.SkipVersions(VersionGap.createAfter(0, 0, context.platform())));
         }
         maintenance.runSoon();
     }

@@ -192,7 +192,7 @@ public final class RootRecoveryCheck {
                 : "the root group lacks versions that another server has seen, so its disks are older copies, and it is"
                         + " read-only; restore every disk from one moment, or";
         long certainVersion = edgeVersionsByShard.values().stream().reduce(getCertainVersion(state), Math::min);
-        return certainVersion == 0
+        return certainVersion <= state.getMetadata().getOldestVersion()
                 ? loss
                         + " export each shard with content=salvage, because no version with edges is certain, at version=0"
                 : loss + " export the graph at version=" + certainVersion;
