@@ -121,7 +121,9 @@ class AbandonedUpgradeTest {
     }
 
     @Test
-    @ExpectedToFail("A root log that continues the receiver's, with a higher epoch, equals a change that it has missed")
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "A root log that continues the receiver's, with a higher epoch, equals a change that it has missed")
     void ignoresPlacementOfMemberOnVoterThatStoppedBeforeBranch() {
         startAbandonedMemberBesideVoterFromBeforeBranch();
 
