@@ -104,6 +104,15 @@ Counting the filters would have made an upgraded cluster refuse writes for the s
 of the heap, which they would have filled before reaching the limit. With all of the spare memory for the cache, the 100 million edges above took 120 MiB of 118, because the process
 needs some slack. With half they take 75 MiB.
 
+## The backfill
+
+| Option | Verdict |
+| --- | --- |
+| A job, as for a load | Any fault would restart all of it, and it would hold up loads and audits |
+| Each destination pulls from each origin | Every origin would scan its store once for each shard |
+| The origin logs its progress, or uses its outbox | Disks that are restored to different moments could leave an origin believing in entries that a destination lacks |
+| The origin pushes, and only the destinations record progress (chosen) | Completeness follows from the destination's own log. It costs a call to each shard after each election, in an upgraded cluster only. |
+
 ## A load's reverse entries
 
 A gateway could route both entries of each uploaded edge. But a loader's batch has one shard, and would then call all of them, repeats would be sent twice, and a load that 0.5.0 had

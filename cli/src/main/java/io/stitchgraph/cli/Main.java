@@ -9,6 +9,7 @@ import io.stitchgraph.cli.query.ComponentCommand;
 import io.stitchgraph.cli.query.ConnectedCommand;
 import io.stitchgraph.cli.query.ExportCommand;
 import io.stitchgraph.cli.query.MembersCommand;
+import io.stitchgraph.cli.query.NeighborsCommand;
 import io.stitchgraph.cli.query.OperationsCommand;
 import io.stitchgraph.cli.query.StatusCommand;
 import io.stitchgraph.platform.Release;
@@ -46,6 +47,7 @@ import picocli.CommandLine.ScopeType;
             ConnectedCommand.class,
             ComponentCommand.class,
             MembersCommand.class,
+            NeighborsCommand.class,
             BanCommand.Ban.class,
             BanCommand.Unban.class,
             StatusCommand.class,

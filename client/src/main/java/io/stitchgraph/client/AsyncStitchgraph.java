@@ -37,4 +37,8 @@ public interface AsyncStitchgraph {
     CompletableFuture<Page<VersionedEdge>> readEdgePage(String node, int limit, ReadMode mode);
 
     CompletableFuture<Page<VersionedEdge>> readNextEdgePage(String cursor, int limit);
+
+    CompletableFuture<Page<VersionedEdge>> readNeighborPage(String node, int limit, ReadMode mode);
+
+    CompletableFuture<Page<VersionedEdge>> readNextNeighborPage(String cursor, int limit);
 }

@@ -143,6 +143,20 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                 ResponseDecoder::decodeEdgePage);
     }
 
+    @Override
+    public CompletableFuture<Page<VersionedEdge>> readNeighborPage(String node, int limit, ReadMode mode) {
+        return sendGet(
+                () -> appendReadMode("/v1/neighbors?node=" + encodeParameter(node) + "&limit=" + limit, mode),
+                ResponseDecoder::decodeEdgePage);
+    }
+
+    @Override
+    public CompletableFuture<Page<VersionedEdge>> readNextNeighborPage(String cursor, int limit) {
+        return sendGet(
+                () -> "/v1/neighbors?cursor=" + encodeParameter(cursor) + "&limit=" + limit,
+                ResponseDecoder::decodeEdgePage);
+    }
+
     /** Completes when the stream begins. Iterate over the reader on another thread, because that blocks. */
     public CompletableFuture<ExportReader> openExport(ReadMode mode) {
         return openStream(appendReadMode("/v1/export", mode), ExportReader::new);

@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of a component's members or edges at version.
+ * One page of a component's members or edges, or of one member's edges, at version.
  *
  * @param componentId null if the node does not exist
  * @param size the component's node count

@@ -72,4 +72,9 @@ public interface Stitchgraph {
     Page<VersionedEdge> readEdgePage(String node, int limit, ReadMode mode);
 
     Page<VersionedEdge> readNextEdgePage(String cursor, int limit);
+
+    /** Reads the first page of the edges that start or end at node. limit is 1 to 100,000. */
+    Page<VersionedEdge> readNeighborPage(String node, int limit, ReadMode mode);
+
+    Page<VersionedEdge> readNextNeighborPage(String cursor, int limit);
 }

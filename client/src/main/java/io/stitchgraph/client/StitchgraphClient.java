@@ -157,6 +157,16 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.readNextEdgePage(cursor, limit));
     }
 
+    @Override
+    public Page<VersionedEdge> readNeighborPage(String node, int limit, ReadMode mode) {
+        return transport.await(() -> async.readNeighborPage(node, limit, mode));
+    }
+
+    @Override
+    public Page<VersionedEdge> readNextNeighborPage(String cursor, int limit) {
+        return transport.await(() -> async.readNextNeighborPage(cursor, limit));
+    }
+
     /** Iterates over all members of node's component at one version, in constant memory. */
     public PageIterator<String> listMembers(String node, boolean bannedOnly, ReadMode mode) {
         return new PageIterator<>(
@@ -169,12 +179,21 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
 
     /** Iterates over all edges of node's component at one version, in constant memory. */
     public PageIterator<VersionedEdge> listEdges(String node, ReadMode mode) {
+        return createEdgeIterator("/v1/subgraph", readEdgePage(node, PageIterator.FIRST_LIMIT, mode));
+    }
+
+    /** Iterates over all edges that start or end at node at one version, in constant memory. */
+    public PageIterator<VersionedEdge> listNeighbors(String node, ReadMode mode) {
+        return createEdgeIterator("/v1/neighbors", readNeighborPage(node, PageIterator.FIRST_LIMIT, mode));
+    }
+
+    private PageIterator<VersionedEdge> createEdgeIterator(String path, Page<VersionedEdge> firstPage) {
         return new PageIterator<>(
                 transport,
-                readEdgePage(node, PageIterator.FIRST_LIMIT, mode),
+                firstPage,
                 MAX_EDGE_PAGE_LIMIT,
                 (cursor, limit, affinity) ->
-                        async.requestPage("/v1/subgraph", cursor, limit, affinity, ResponseDecoder::decodeEdgePage));
+                        async.requestPage(path, cursor, limit, affinity, ResponseDecoder::decodeEdgePage));
     }
 
     /** Streams all edges and ban changes. mode is fresh or pinned. The caller closes the reader. */

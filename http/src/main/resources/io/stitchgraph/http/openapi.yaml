@@ -176,6 +176,25 @@ paths:
               schema: { $ref: "#/components/schemas/EdgePage" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/neighbors:
+    get:
+      operationId: listNeighbors
+      summary: Lists one page of the edges that start or end at a node.
+      parameters:
+        - $ref: "#/components/parameters/listingNode"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/maxLagMillis"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/EdgePage" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/export:
     get:
       operationId: exportGraph

@@ -29,6 +29,7 @@ import io.stitchgraph.protocol.api.ServerStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -178,6 +179,23 @@ class FakeGraphService implements GraphService {
                             .filter(edge -> edge.version() <= listing.stamp().version())
                             .filter(edge -> listing.members()
                                     .contains(decode(edge.edge().source())))
+                            .toList());
+        });
+    }
+
+    /** The cursor of this fake names only the component, so a listing has one page. */
+    @Override
+    public void listNeighbors(
+            ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback) {
+        complete(timeoutMillis, callback, () -> {
+            byte[] key = ((ListingStart.Node) start).key();
+            Listing listing = resolveListing(start);
+            return listing.createPage(
+                    limit,
+                    edges.stream()
+                            .filter(edge -> edge.version() <= listing.stamp().version())
+                            .filter(edge -> Arrays.equals(edge.edge().source(), key)
+                                    || Arrays.equals(edge.edge().target(), key))
                             .toList());
         });
     }

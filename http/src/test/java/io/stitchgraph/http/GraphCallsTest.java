@@ -168,6 +168,13 @@ class GraphCallsTest {
                         .toString())
                 .isEqualTo(
                         "[{'source':'account:1','target':'card:9','type':'paid_with','version':1}]".replace('\'', '"'));
+        client.get("/v1/neighbors?node=card:9")
+                .assertJson(
+                        "{'componentId':'%s','size':2,'nextCursor':null,'edges':[{'source':'account:1','target':'card:9','type':'paid_with','version':1}],'version':2,'lagMillis':0}"
+                                .formatted(client.get("/v1/component?node=card:9")
+                                        .parseJson()
+                                        .get("componentId")
+                                        .asText()));
         client.get("/v1/members?node=card:0")
                 .assertJson("{'componentId':null,'size':0,'members':[],'nextCursor':null,'version':2,'lagMillis':0}");
     }

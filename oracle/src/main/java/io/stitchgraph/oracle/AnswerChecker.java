@@ -54,12 +54,20 @@ public final class AnswerChecker {
         if (component == null) {
             return new ItemChecker(graph, findings, version, _ -> false, 0);
         }
+        if (kind == ListingKind.NEIGHBORS) {
+            Predicate<Edge> isIncident =
+                    edge -> edge.source().equals(key) || edge.target().equals(key);
+            long degree = graph.edgeVersions.entrySet().stream()
+                    .filter(entry -> entry.getValue() <= version && isIncident.test(entry.getKey()))
+                    .count();
+            return new ItemChecker(graph, findings, version, _ -> false, isIncident, degree);
+        }
         Predicate<String> isInScope = member -> component.equals(referenceGraph.findComponent(member, version))
                 && (kind != ListingKind.BANNED_MEMBERS || history.isBanned(member, version));
         int expectedCount = switch (kind) {
             case MEMBERS -> component.size();
             case BANNED_MEMBERS -> component.bannedCount();
-            case EDGES -> component.edgeCount();
+            default -> component.edgeCount();
         };
         return new ItemChecker(graph, findings, version, isInScope, expectedCount);
     }

@@ -13,11 +13,23 @@ public final class ItemChecker {
     private final Findings findings;
     private final long version;
     private final Predicate<String> isInScope;
+    private final Predicate<Edge> isEdgeInScope;
     private final long expectedCount;
     private final Set<Object> items = new HashSet<>();
 
     /** @param isInScope tests a member, the source of an edge, or the node of a ban change */
     ItemChecker(FinalGraph graph, Findings findings, long version, Predicate<String> isInScope, long expectedCount) {
+        this(graph, findings, version, isInScope, edge -> isInScope.test(edge.source()), expectedCount);
+    }
+
+    ItemChecker(
+            FinalGraph graph,
+            Findings findings,
+            long version,
+            Predicate<String> isInScope,
+            Predicate<Edge> isEdgeInScope,
+            long expectedCount) {
+        this.isEdgeInScope = isEdgeInScope;
         this.graph = graph;
         this.findings = findings;
         this.version = version;
@@ -31,7 +43,7 @@ public final class ItemChecker {
 
     public void checkEdge(Edge edge, long edgeVersion, Object evidence) {
         boolean isStored = Objects.equals(graph.edgeVersions.get(edge), edgeVersion);
-        checkItem(edge, isStored && edgeVersion <= version && isInScope.test(edge.source()), evidence);
+        checkItem(edge, isStored && edgeVersion <= version && isEdgeInScope.test(edge), evidence);
     }
 
     public void checkBanChange(String key, boolean isBanned, long changeVersion, Object evidence) {

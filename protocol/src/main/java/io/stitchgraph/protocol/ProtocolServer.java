@@ -13,6 +13,7 @@ import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.audit.AuditJob;
 import io.stitchgraph.protocol.audit.AuditSource;
+import io.stitchgraph.protocol.backfill.Backfill;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.PlacementGossip;
@@ -114,6 +115,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 context.view()::hasChecks,
                 monitor::getFreeMemoryBytes,
                 assignment -> WorkerPlanner.needsReassignment(context.view(), assignment));
+        Backfill.start(context, gateway.getStageCalls(), replicas.getShards().values());
         jobs.registerJob(
                 OperationKind.LOAD,
                 new BulkLoads(context, gateway, jobHost, replicas::getShard, monitor::getFreeMemoryBytes));

@@ -51,13 +51,14 @@ final class PagedListing {
         String name = "list " + kind + " page=" + pageCount;
         int serverId = serverIds.getAsInt();
         long timeoutMillis = RecordingClient.DEFAULT_TIMEOUT_MILLIS;
-        if (kind == ListingKind.EDGES) {
-            client.<Page<VersionedEdge>>sendRead(
-                            name,
-                            serverId,
-                            pageMode,
-                            timeoutMillis,
-                            (service, callback) -> service.listEdges(start, limit, timeoutMillis, callback))
+        if (kind == ListingKind.EDGES || kind == ListingKind.NEIGHBORS) {
+            client.<Page<VersionedEdge>>sendRead(name, serverId, pageMode, timeoutMillis, (service, callback) -> {
+                        if (kind == ListingKind.EDGES) {
+                            service.listEdges(start, limit, timeoutMillis, callback);
+                        } else {
+                            service.listNeighbors(start, limit, timeoutMillis, callback);
+                        }
+                    })
                     .addCompletionHandler(call -> handlePage(call, start, pageMode, History.StoredEdge::decodeEdge));
         } else {
             client.<Page<byte[]>>sendRead(

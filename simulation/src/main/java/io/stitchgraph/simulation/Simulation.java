@@ -119,6 +119,7 @@ final class Simulation {
             new TargetedFaults(cluster, faults, config, targetRandom.split()).pollActivities();
         }
         if (hasExtensions && Draws.drawChance(targetRandom, LEGACY_RUNS_PROBABILITY)) {
+            workload.disableNeighborListings();
             faults.convertRunsAtRestarts(targetRandom.split());
         }
         cluster.getScheduler().runFor(config.duration());
@@ -137,6 +138,7 @@ final class Simulation {
                 () -> "these files are deleted: " + LeftoverFiles.listPaths(cluster),
                 RECOVERY_TIMEOUT,
                 () -> LeftoverFiles.listPaths(cluster).isEmpty());
+        workload.listNeighborsOfTargets();
         new FinalAudit(cluster, client).runAudit();
         if (hasOperations) {
             operations.checkRootTotals();

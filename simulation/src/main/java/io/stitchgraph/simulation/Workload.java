@@ -26,6 +26,7 @@ final class Workload {
     private static final int MAX_BURST_SIZE = 12;
     private static final int RECENT_KEY_COUNT = 12;
     private static final int MAX_BULK_EDGE_COUNT = 2000;
+    private static final int FINAL_LISTING_COUNT = 40;
     private static final List<String> EDGE_TYPES = List.of("link", "paid_with");
 
     private final GraphCluster cluster;
@@ -40,6 +41,7 @@ final class Workload {
     private final int contendedKeyCount;
     private final ClientRouter router;
     private final boolean isRouting;
+    private final List<ListingKind> listingKinds = new ArrayList<>(List.of(ListingKind.values()));
     private int keyCount = RECENT_KEY_COUNT;
     private int bulkKeyCount;
     private boolean isStopped;
@@ -171,9 +173,25 @@ final class Workload {
     }
 
     private void listComponent() {
-        ListingKind kind = drawElement(random, List.of(ListingKind.values()));
+        ListingKind kind = drawElement(random, listingKinds);
         new PagedListing(client, this::drawServerId, drawBanKey(), kind, drawMode(), drawLogUniform(random, 1, 500))
                 .startListing();
+    }
+
+    /** For a seed whose faults drop the reverse entries of single replicas. */
+    void disableNeighborListings() {
+        listingKinds.remove(ListingKind.NEIGHBORS);
+    }
+
+    /** Lists the edges of some targets, which checks their reverse entries after all faults. */
+    void listNeighborsOfTargets() {
+        for (int count = 0; count < FINAL_LISTING_COUNT && listingKinds.contains(ListingKind.NEIGHBORS); count++) {
+            String key = count % 2 == 0 || sentEdges.isEmpty()
+                    ? drawKey()
+                    : drawElement(random, sentEdges).target();
+            new PagedListing(client, this::drawServerId, key, ListingKind.NEIGHBORS, ReadMode.FRESH, 100)
+                    .startListing();
+        }
     }
 
     private void exportGraph() {

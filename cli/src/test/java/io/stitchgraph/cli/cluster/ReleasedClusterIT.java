@@ -11,6 +11,7 @@ import io.stitchgraph.client.Component;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.VersionedEdge;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,6 +104,7 @@ class ReleasedClusterIT {
                             .containsExactlyInAnyOrderElementsOf(
                                     readRecords(directory.resolve("expected/" + version + EXPORT_SUFFIX)));
                     checkComponents(client, version);
+                    checkNeighbors(client, version, readRecords(export));
                 }
             }
         }
@@ -118,6 +120,24 @@ class ReleasedClusterIT {
             }
         }
         return records;
+    }
+
+    /** The client repeats a call that the unfinished backfill refuses. */
+    private static void checkNeighbors(StitchgraphClient client, long version, List<JsonNode> records) {
+        for (String node : List.of("account:5", "device:0", "address:straße 1", "restored:100", "loaded:0")) {
+            List<VersionedEdge> expected = records.stream()
+                    .filter(record -> record.path("source").asText().equals(node)
+                            || record.path("target").asText().equals(node))
+                    .map(record -> new VersionedEdge(
+                            record.get("source").asText(),
+                            record.get("target").asText(),
+                            record.get("type").asText(),
+                            record.get("version").asLong()))
+                    .toList();
+            assertThat(client.listNeighbors(node, ReadMode.pinned(version)))
+                    .toIterable()
+                    .containsExactlyInAnyOrderElementsOf(expected);
+        }
     }
 
     private void checkComponents(StitchgraphClient client, long version) throws IOException {

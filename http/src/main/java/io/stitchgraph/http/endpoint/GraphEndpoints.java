@@ -115,6 +115,10 @@ public final class GraphEndpoints {
         readPage(query, exchange, EDGES, service::listEdges);
     }
 
+    void listNeighbors(Query query, Exchange exchange) {
+        readPage(query, exchange, EDGES, service::listNeighbors);
+    }
+
     void exportGraph(Query query, Exchange exchange) {
         ReadMode mode = query.getReadMode();
         Integer shardId = query.hasParameter("shard") ? (int) query.getLong("shard", 0, Integer.MAX_VALUE, 0) : null;

@@ -31,6 +31,7 @@ public record Router(
             case COMPONENTS -> graph.readComponents(query, exchange);
             case MEMBERS -> graph.listMembers(query, exchange);
             case SUBGRAPH -> graph.listEdges(query, exchange);
+            case NEIGHBORS -> graph.listNeighbors(query, exchange);
             case EXPORT -> graph.exportGraph(query, exchange);
             case STATUS -> operator.getStatus(exchange);
             case START_LOAD -> operations.startLoad(query, exchange);

@@ -27,6 +27,9 @@ public interface GraphService {
 
     void listEdges(ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback);
 
+    /** Lists the edges that start or end at one node. */
+    void listNeighbors(ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback);
+
     /** Reads the first chunk of an export of one shard, or of all shards if shardId is null. */
     void startExport(@Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
 

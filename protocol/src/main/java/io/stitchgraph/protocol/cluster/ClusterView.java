@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What this server believes about the cluster. All of it may be out of date. Owned by the event loop. */
 public final class ClusterView {
+    public static final long UNKNOWN_VERSION = -1;
+
     private static final long SUSPENSION_NANOS = 1000 * ServerContext.MILLISECOND;
 
     private record Suspension(String reason, long heardNanos) {}
@@ -53,6 +55,7 @@ public final class ClusterView {
     private @Nullable String divergence;
     private @Nullable String migrationWait;
     private int clusterVersion;
+    private long upgradeVersion = UNKNOWN_VERSION;
     private boolean hasChecks;
     private Timeouts timeouts = Timeouts.DEFAULT;
     private StreamMessage.ClusterOverview overview = StreamMessage.ClusterOverview.EMPTY;
@@ -218,6 +221,11 @@ public final class ClusterView {
     /** Returns the highest cluster version that this process has heard of, or 0. The root has committed it. */
     public int getClusterVersion() {
         return clusterVersion;
+    }
+
+    /** Returns a version with all edges that releases before 0.6.0 have stored, 0 if they stored none, or UNKNOWN_VERSION. */
+    public long getUpgradeVersion() {
+        return upgradeVersion;
     }
 
     public Placement getPlacement() {
@@ -405,6 +413,9 @@ public final class ClusterView {
         List<Integer> oldLeaders = overview.shardLeaders();
         overview = newOverview;
         clusterVersion = Math.max(clusterVersion, newOverview.clusterVersion());
+        if (newOverview.clusterVersion() > 0) {
+            upgradeVersion = newOverview.upgradeVersion();
+        }
         List<Integer> leaders = newOverview.shardLeaders();
         for (int shardId = 0; shardId < Math.min(leaders.size(), shardLeaders.length); shardId++) {
             if (shardId >= oldLeaders.size() || !oldLeaders.get(shardId).equals(leaders.get(shardId))) {

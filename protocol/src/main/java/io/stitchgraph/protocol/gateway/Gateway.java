@@ -222,6 +222,12 @@ public final class Gateway implements GraphService {
     }
 
     @Override
+    public void listNeighbors(
+            ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback) {
+        startPage(GroupRequest.Scan.Kind.NEIGHBORS, start, limit, VersionedEdge::decode, timeoutMillis, callback);
+    }
+
+    @Override
     public void startExport(
             @Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
         startExportAt(ExportChunk.Section.BAN_CHANGES, shardId, mode, timeoutMillis, callback);

@@ -109,7 +109,17 @@ public sealed interface GroupRequest extends Message
             /** The {@link SalvagedWrites} of a suspended shard, from its leader. version is 0, and limit is ignored. */
             SALVAGE,
             /** The edges that the shard's leader has yet to hand over to the shard whose id is label, for its salvage. */
-            UNSHIPPED_EDGES
+            UNSHIPPED_EDGES,
+            /**
+             * The edges that start or end at the node in position; label is ignored. A response whose value is not 0 has no
+             * slice, but a string that says why they cannot be read yet.
+             */
+            NEIGHBORS
+        }
+
+        /** Returns a position of NEIGHBORS. */
+        public static byte[] encodeNeighborPosition(byte[] key, byte[] edgePosition) {
+            return new ByteWriter().writeBytes(key).writeBytes(edgePosition).toByteArray();
         }
 
         public boolean listsMembers() {

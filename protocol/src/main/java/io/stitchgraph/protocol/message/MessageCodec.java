@@ -86,6 +86,7 @@ public final class MessageCodec {
             new Type<>(100, StageRequest.AppendEdges.class, StageRequest.AppendEdges::decode),
             new Type<>(101, StageRequest.SealEdges.class, StageRequest.SealEdges::decode),
             new Type<>(200, StageRequest.AppendReverseEntries.class, StageRequest.AppendReverseEntries::decode),
+            new Type<>(201, StageRequest.AppendBackfill.class, StageRequest.AppendBackfill::decode),
             new Type<>(102, StageRequest.AppendChunks.class, StageRequest.AppendChunks::decode),
             new Type<>(103, StageRequest.CommitLoad.class, StageRequest.CommitLoad::decode),
             new Type<>(104, StageRequest.DropEdges.class, StageRequest.DropEdges::decode),

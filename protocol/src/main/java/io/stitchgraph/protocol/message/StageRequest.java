@@ -9,7 +9,7 @@ import io.stitchgraph.protocol.operation.OperationResult;
 import java.util.List;
 import java.util.Map;
 
-/** The calls that stage a bulk load's edges and labels and switch to them. Each goes to a group's leader. */
+/** The calls that stage a bulk load's edges and labels and switch to them, and that of the backfill. Each goes to a group's leader. */
 public sealed interface StageRequest extends GroupRequest {
     /** What a stage entry of a shard's log holds. Applying one twice changes nothing. */
     sealed interface ShardRecord extends StageRequest {
@@ -17,6 +17,9 @@ public sealed interface StageRequest extends GroupRequest {
             return 0;
         }
     }
+
+    /** A record that changes a bulk load's stages. */
+    sealed interface LoadRecord extends ShardRecord {}
 
     /** A call for the root's leader, or what it logs. */
     sealed interface ForRoot extends StageRequest {}
@@ -26,7 +29,7 @@ public sealed interface StageRequest extends GroupRequest {
      *
      * @param receiptId set by the leader that logs it
      */
-    record AppendEdges(long operationId, long receiptId, Bytes edges) implements ShardRecord {
+    record AppendEdges(long operationId, long receiptId, Bytes edges) implements LoadRecord {
         static AppendEdges decode(ByteReader reader) {
             return new AppendEdges(reader.readVarint(), reader.readVarint(), Bytes.decode(reader));
         }
@@ -43,7 +46,7 @@ public sealed interface StageRequest extends GroupRequest {
     }
 
     /** Ends the edges of a load. The response's value is 1, or 0 if they are dropped or do not include receipts. */
-    record SealEdges(long operationId, long recoveryRevision, LoadReceipts receipts) implements ShardRecord {
+    record SealEdges(long operationId, long recoveryRevision, LoadReceipts receipts) implements LoadRecord {
         static SealEdges decode(ByteReader reader) {
             return new SealEdges(reader.readVarint(), reader.readVarint(), LoadReceipts.decode(reader));
         }
@@ -55,7 +58,7 @@ public sealed interface StageRequest extends GroupRequest {
     }
 
     /** Adds the records of reverse entries to a sealed load. The response's value is 1, or 0 if the load is not sealed. */
-    record AppendReverseEntries(long operationId, Bytes records) implements ShardRecord {
+    record AppendReverseEntries(long operationId, Bytes records) implements LoadRecord {
         static AppendReverseEntries decode(ByteReader reader) {
             return new AppendReverseEntries(reader.readVarint(), Bytes.decode(reader));
         }
@@ -71,8 +74,29 @@ public sealed interface StageRequest extends GroupRequest {
         }
     }
 
+    /**
+     * Adds the reverse entries that the edges of earlier releases on shard originId have in a range of positions, unless that
+     * would leave a gap. The response's value is the position up to which this shard has that origin's entries.
+     */
+    record AppendBackfill(int originId, long startPosition, long endPosition, Bytes batch) implements ShardRecord {
+        static AppendBackfill decode(ByteReader reader) {
+            return new AppendBackfill(
+                    reader.readVarint32(), reader.readVarint(), reader.readVarint(), Bytes.decode(reader));
+        }
+
+        @Override
+        public int getPayloadBytes() {
+            return batch.length();
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            batch.encode(writer.writeVarint(originId).writeVarint(startPosition).writeVarint(endPosition));
+        }
+    }
+
     /** Adds those of chunks that continue a stage. The response's value is the stage's number of chunks. */
-    record AppendChunks(long stageId, int firstIndex, List<byte[]> chunks) implements ShardRecord {
+    record AppendChunks(long stageId, int firstIndex, List<byte[]> chunks) implements LoadRecord {
         static AppendChunks decode(ByteReader reader) {
             return new AppendChunks(reader.readVarint(), reader.readVarint32(), reader.readList(ByteReader::readBytes));
         }
@@ -91,7 +115,7 @@ public sealed interface StageRequest extends GroupRequest {
     }
 
     /** Logged by the leader after an activation: the load's edges get version, and the stage's chunks stay for good. */
-    record CommitLoad(long operationId, long stageId, long version) implements ShardRecord {
+    record CommitLoad(long operationId, long stageId, long version) implements LoadRecord {
         static CommitLoad decode(ByteReader reader) {
             return new CommitLoad(reader.readVarint(), reader.readVarint(), reader.readVarint());
         }
@@ -103,7 +127,7 @@ public sealed interface StageRequest extends GroupRequest {
     }
 
     /** Logged by the leader for a load that has failed in the table of operations with revision. */
-    record DropEdges(long operationId, long revision) implements ShardRecord {
+    record DropEdges(long operationId, long revision) implements LoadRecord {
         static DropEdges decode(ByteReader reader) {
             return new DropEdges(reader.readVarint(), reader.readVarint());
         }
@@ -115,7 +139,7 @@ public sealed interface StageRequest extends GroupRequest {
     }
 
     /** Logged by the leader for a stage that will never be activated. */
-    record DropChunks(long stageId) implements ShardRecord {
+    record DropChunks(long stageId) implements LoadRecord {
         static DropChunks decode(ByteReader reader) {
             return new DropChunks(reader.readVarint());
         }

@@ -110,9 +110,10 @@ public sealed interface StreamMessage extends Message {
             long componentCount,
             List<HeavyUpdate> largestComponents,
             long operationRevision,
-            int clusterVersion)
+            int clusterVersion,
+            long upgradeVersion)
             implements StreamMessage {
-        public static final ClusterOverview EMPTY = new ClusterOverview(0, List.of(), 0, 0, List.of(), 0, 0);
+        public static final ClusterOverview EMPTY = new ClusterOverview(0, List.of(), 0, 0, List.of(), 0, 0, 0);
 
         static ClusterOverview decode(ByteReader reader) {
             return new ClusterOverview(
@@ -122,7 +123,8 @@ public sealed interface StreamMessage extends Message {
                     reader.readVarint(),
                     reader.readList(StreamMessage::decodeComponent),
                     reader.readVarint(),
-                    reader.readVarint32());
+                    reader.readVarint32(),
+                    reader.readVarint());
         }
 
         @Override
@@ -130,7 +132,7 @@ public sealed interface StreamMessage extends Message {
             writer.writeLong(overviewId).writeList(shardLeaders, (id, out) -> out.writeVarint(id + 1L));
             writer.writeVarint(nodeCount).writeVarint(componentCount);
             writer.writeList(largestComponents, StreamMessage::encodeComponent).writeVarint(operationRevision);
-            writer.writeVarint(clusterVersion);
+            writer.writeVarint(clusterVersion).writeVarint(upgradeVersion);
         }
     }
 

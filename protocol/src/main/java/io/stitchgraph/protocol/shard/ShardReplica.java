@@ -170,12 +170,17 @@ public final class ShardReplica implements StateMachine {
 
     /** Returns the edges of version. Otherwise returns null, and requests what the edge store lacks. */
     public @Nullable EdgeSnapshot openEdgeSnapshot(long version) {
+        return requestStoredEdges(version) ? log.getEdgeStore().openSnapshot(version) : null;
+    }
+
+    /** Like {@link #hasStoredEdges}, and requests what the edge store lacks. */
+    public boolean requestStoredEdges(long version) {
         if (hasStoredEdges(version)) {
-            return log.getEdgeStore().openSnapshot(version);
+            return true;
         }
         follower.waitForVersion(version, () -> {});
         barrier.requestVersion(version);
-        return null;
+        return false;
     }
 
     public long getVersion() {

@@ -108,7 +108,7 @@ class MessageCodecTest {
                             6,
                             -7,
                             new HandoverPositions(List.of(new Shipment.Watermark(5, 6, 7)), List.of(8L), 9)))),
-            new StreamMessage.ClusterOverview(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7)), 8, 9),
+            new StreamMessage.ClusterOverview(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7)), 8, 9, 10),
             new RootCommand.ChangeOperation(new OperationChange.Claim(1, 2, 3, -4)),
             new CallRequest(
                     1, Placement.ROOT, new GroupRequest.ManageOperations(new OperationRequest.ReadStatuses("a"))),
@@ -212,6 +212,7 @@ class MessageCodecTest {
             new StageRequest.SealEdges(1, 2, LoadReceipts.EMPTY.withCount(3, 4)),
             new StageRequest.AppendChunks(1, 2, List.of(new byte[] {3})),
             new StageRequest.AppendReverseEntries(1, Bytes.EMPTY),
+            new StageRequest.AppendBackfill(1, 2, 3, Bytes.EMPTY),
             new StageRequest.CommitLoad(1, 2, 3),
             new StageRequest.DropEdges(1, 2),
             new StageRequest.DropChunks(1),

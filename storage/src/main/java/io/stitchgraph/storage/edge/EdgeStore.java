@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -344,6 +345,20 @@ public final class EdgeStore implements AutoCloseable {
         submitQuery(position, limit, () -> content.createSource(version), EdgeQuery::scanEdges, callback);
     }
 
+    /**
+     * Passes the reverse entries of some of the edges of version, from a position before {@link ReversePage#END} on, or null
+     * as for {@link #scanEdges}. It examines about maxBytes of entries, in the background.
+     */
+    public void readReversePage(long version, long position, int maxBytes, Consumer<@Nullable ReversePage> callback) {
+        Objects.checkIndex(position, ReversePage.END);
+        submitRead(
+                context.mergeWorker,
+                () -> content.createSource(version),
+                source -> ReversePage.readPage(source, position, maxBytes),
+                callback,
+                () -> callback.accept(null));
+    }
+
     /** Like {@link #scanEdges}, for the edges of a stage, which have version 0. */
     public void scanStagedEdges(
             long stageId, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
@@ -432,26 +447,19 @@ public final class EdgeStore implements AutoCloseable {
             throw new IllegalArgumentException("limit=" + limit + " must be at least 1");
         }
         EdgeView start = Positions.decodePosition(position);
-        Runnable onFailure = () -> callback.accept(null);
-        if (!isReadable()) {
-            context.loop.execute(onFailure);
-            return;
-        }
-        // It reaches the worker in this loop task, before one of its files can be retired.
-        var query = new EdgeQuery(createSource.get(), start, limit, context.limits.maxReadCost());
-        scope.submitTask(context.readWorker, () -> read.apply(query), callback, onFailure);
+        submitRead(
+                context.readWorker,
+                createSource,
+                source -> read.apply(new EdgeQuery(source, start, limit, context.limits.maxReadCost())),
+                callback,
+                () -> callback.accept(null));
     }
 
     private void submitStep(NeighborhoodQuery query, long version, Consumer<@Nullable List<Neighborhood>> callback) {
-        Runnable onFailure = () -> callback.accept(null);
-        if (!isReadable()) {
-            context.loop.execute(onFailure);
-            return;
-        }
-        EdgeSource source = createKeySource(version);
-        scope.<@Nullable List<Neighborhood>>submitTask(
+        this.<@Nullable List<Neighborhood>>submitRead(
                 context.readWorker,
-                () -> query.readStep(source, context.limits.maxReadCost()),
+                () -> createKeySource(version),
+                source -> query.readStep(source, context.limits.maxReadCost()),
                 result -> {
                     if (result == null) {
                         submitStep(query, version, callback);
@@ -459,7 +467,22 @@ public final class EdgeStore implements AutoCloseable {
                         callback.accept(result);
                     }
                 },
-                onFailure);
+                () -> callback.accept(null));
+    }
+
+    private <T extends @Nullable Object> void submitRead(
+            Executor worker,
+            Supplier<EdgeSource> createSource,
+            Function<EdgeSource, T> read,
+            Consumer<T> onResult,
+            Runnable onFailure) {
+        if (!isReadable()) {
+            context.loop.execute(onFailure);
+            return;
+        }
+        // It reaches the worker in this loop task, before one of its files can be retired.
+        EdgeSource source = createSource.get();
+        scope.submitTask(worker, () -> read.apply(source), onResult, onFailure);
     }
 
     private EdgeSource createKeySource(long version) {

@@ -3,6 +3,8 @@ package io.stitchgraph.storage.edge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.edge.StoreFixture.Row;
 import io.stitchgraph.storage.edge.StoreFixture.TextEdge;
@@ -178,6 +180,32 @@ class EdgeStoreGraphTest {
                         .filter(row -> keys.contains(row.edge().source()))
                         .toList());
         assertNeighborhoods(keys, readVersion, expected);
+        assertRows(
+                listReversePages(readVersion),
+                expected.stream()
+                        .filter(row -> !row.edge().source().equals(row.edge().target()))
+                        .toList());
+    }
+
+    private List<Row> listReversePages(long readVersion) {
+        List<Row> rows = new ArrayList<>();
+        var entry = new EdgeView();
+        for (long nextPosition = 0; nextPosition < ReversePage.END; ) {
+            long position = nextPosition;
+            ReversePage page = fixture.awaitResult(
+                    callback -> fixture.store.readReversePage(readVersion, position, 2000, callback));
+            byte[] batch = page.batchesByShard().getOrDefault(0, new byte[0]);
+            EdgeBatch.readBatch(batch, 0, batch.length, (entryVersion, array, offset, length) -> {
+                for (var reader = new ByteReader(array, offset, length); reader.hasRemaining(); ) {
+                    entry.parseRecord(reader);
+                    assertThat(entry.isReverse()).isTrue();
+                    rows.add(Row.of(new VersionedEdge(entry.copyEdge(), entryVersion)));
+                }
+            });
+            assertThat(page.endPosition()).isGreaterThan(position);
+            nextPosition = page.endPosition();
+        }
+        return rows;
     }
 
     private void assertNeighborhoods(List<String> keys, long readVersion, List<Row> allRows) {

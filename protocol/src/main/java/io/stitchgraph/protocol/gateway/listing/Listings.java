@@ -6,6 +6,7 @@ import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.LabeledNode;
 import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
@@ -57,7 +58,8 @@ public final class Listings {
                             if (summary == null) {
                                 read.finish(stamp -> new Page<>(null, 0, List.of(), null, stamp));
                             } else {
-                                var cursor = new ListingCursor(scanKind, nodes.getLabel(0), version, 0, List.of(), 0);
+                                ListingCursor cursor =
+                                        createFirstCursor(scanKind, node.key(), nodes.getLabel(0), version);
                                 new PageReader<>(services, read, cursor, limit, decoder).readFirstPage(summary);
                             }
                         });
@@ -82,6 +84,17 @@ public final class Listings {
             ReadMode mode, LongFunction<ExportChunk.Position> positionAt, Callback<ExportChunk> callback) {
         return new Read<>(
                 services, mode, (read, version) -> readExportChunk(read, positionAt.apply(version)), callback);
+    }
+
+    /** A node's own edges are all on its shard. */
+    private ListingCursor createFirstCursor(GroupRequest.Scan.Kind kind, byte[] key, long label, long version) {
+        if (kind != GroupRequest.Scan.Kind.NEIGHBORS) {
+            return new ListingCursor(kind, label, version, 0, List.of(), 0);
+        }
+        Partitioner partitioner = services.context().partitioner();
+        byte[] position = GroupRequest.Scan.encodeNeighborPosition(key, ListingCursor.START);
+        var shard = new ListingCursor.OpenShard(partitioner.getShard(key), position, 0);
+        return new ListingCursor(kind, label, version, 0, List.of(shard), partitioner.getShardCount());
     }
 
     private <T> void readLaterPage(

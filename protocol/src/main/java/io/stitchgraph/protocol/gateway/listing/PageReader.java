@@ -19,7 +19,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of a component's members or edges, in rounds of parallel scans. A round continues the cursor's open
+ * Reads one page of a component's members or edges, or of one member's edges, in rounds of parallel scans. A round continues the cursor's open
  * shards and then opens further shards in ascending order, until it expects to fill the page. A small component
  * therefore takes one round, and so does a page of the giant if the cluster has enough shards.
  *
@@ -102,7 +102,9 @@ final class PageReader<T> {
         if (totalCount > 0) {
             startRound();
         }
-        int firstId = fetches.isEmpty() ? 0 : fetches.getLast().shard.shardId() + 1;
+        int firstId = Math.max(
+                minUnopenedShardId,
+                fetches.isEmpty() ? 0 : fetches.getLast().shard.shardId() + 1);
         for (int shardId = findShard(firstId); shardId >= 0; shardId = findShard(shardId + 1)) {
             var scan = new GroupRequest.Scan(
                     GroupRequest.Scan.Kind.MEMBERS, start.label(), start.version(), ListingCursor.START, 1);
@@ -203,6 +205,10 @@ final class PageReader<T> {
                 Math.min(1, (itemCount + (double) fetches.size() * expectedCount) / Math.min(limit, totalCount));
         pendingCallCount++;
         var slice = new ScanSlice(services, read, shard.shardId(), scan, expectedCount, response -> {
+            if (response.value() != 0) {
+                read.fail(ErrorCode.UNAVAILABLE, response.payload().openReader().readString());
+                return;
+            }
             fetch.result = GroupRequest.Scan.Result.decode(response.payload());
             finishCall();
         });
@@ -272,7 +278,8 @@ final class PageReader<T> {
         openShards = stillOpen;
         fetches.clear();
         isSparse = isShort
-                && start.kind() == GroupRequest.Scan.Kind.COMPONENT_EDGES
+                && (start.kind() == GroupRequest.Scan.Kind.COMPONENT_EDGES
+                        || start.kind() == GroupRequest.Scan.Kind.NEIGHBORS)
                 && itemCount - previousItemCount < MIN_DENSE_ROUND_ITEMS;
         sparseRoundCount += isSparse ? 1 : 0;
     }

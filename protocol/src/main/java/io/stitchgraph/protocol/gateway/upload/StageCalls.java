@@ -87,6 +87,12 @@ public final class StageCalls {
                 response -> callback.handleSuccess(response.value() != 0));
     }
 
+    /** Passes the position up to which shardId has the entries of the origin of append. */
+    public void appendBackfill(
+            int shardId, StageRequest.AppendBackfill append, BooleanSupplier isCancelled, Callback<Long> callback) {
+        callLeader(shardId, append, isCancelled, callback, response -> callback.handleSuccess(response.value()));
+    }
+
     /** Opens the attempt's only stage, after the stage of any other operation has ended. */
     public void reserveLabels(
             OperationRecord load,

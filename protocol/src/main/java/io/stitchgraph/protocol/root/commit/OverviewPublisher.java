@@ -76,7 +76,7 @@ final class OverviewPublisher {
     }
 
     /** Sends nothing if the overview is unchanged. */
-    void publishOverview(Totals totals, long operationRevision, int clusterVersion) {
+    void publishOverview(Totals totals, long operationRevision, int clusterVersion, long upgradeVersion) {
         long nowNanos = context.getNanoTime();
         List<Integer> leaderIds = IntStream.range(0, context.settings().shardCount())
                 .mapToObj(shardId -> {
@@ -97,7 +97,8 @@ final class OverviewPublisher {
                 totals.componentCount(),
                 totals.largestComponents(),
                 operationRevision,
-                clusterVersion);
+                clusterVersion,
+                upgradeVersion);
         if (!createOverview.apply(oldOverview.overviewId()).equals(oldOverview)) {
             StreamMessage.ClusterOverview overview =
                     createOverview.apply(context.platform().random().nextLong());

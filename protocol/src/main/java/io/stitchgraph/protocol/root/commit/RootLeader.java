@@ -204,7 +204,8 @@ public final class RootLeader {
         publisher.removeLapsedSubscribers();
         state.readStitcher(OverviewPublisher.Totals::new, totals -> {
             if (replica.getTerm() == term) {
-                overviews.publishOverview(totals, state.getOperations().revision(), state.getClusterVersion());
+                overviews.publishOverview(
+                        totals, state.getOperations().revision(), state.getClusterVersion(), state.getUpgradeVersion());
             }
         });
         state.readStitcher(Stitcher::requestRankingScans, overviews::sendRankingRequests);

@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.metadata.ClusterMetadata.IdEpoch;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationTable;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 
 /** The part of the root's replicated state that maintains the {@link ClusterMetadata} and holds the operations. Owned by the event loop. */
@@ -36,6 +37,7 @@ final class MetadataState {
     private RootStage stage = RootStage.NONE;
     private OperationTable operations = OperationTable.EMPTY;
     private int clusterVersion;
+    private long upgradeVersion;
     /** Counts from this object's creation. Only the leader uses it, to match its steps with their commits. */
     private long restoreStepCount;
 
@@ -61,6 +63,7 @@ final class MetadataState {
         state.operations = OperationTable.decode(reader);
         state.stage = RootStage.decode(reader);
         state.clusterVersion = formatVersion == 1 ? 0 : reader.readVarint32();
+        state.upgradeVersion = formatVersion == 1 ? 0 : reader.readVarint();
         return state;
     }
 
@@ -70,11 +73,15 @@ final class MetadataState {
         recoveryState.encode(writer);
         operations.encode(writer);
         stage.encode(writer);
-        writer.writeVarint(clusterVersion);
+        writer.writeVarint(clusterVersion).writeVarint(upgradeVersion);
     }
 
     int getClusterVersion() {
         return clusterVersion;
+    }
+
+    long getUpgradeVersion() {
+        return upgradeVersion;
     }
 
     RootStage getStage() {
@@ -121,8 +128,13 @@ final class MetadataState {
                 restoreStepCount++;
             }
             case RootCommand.SkipVersions(VersionGap gap) -> applyGap(gap);
-            case RootCommand.RaiseClusterVersion raise ->
+            case RootCommand.RaiseClusterVersion raise -> {
+                LabelCounts counts = recentCounts.getLast();
+                if (clusterVersion == 0 && Arrays.stream(counts.sequences()).anyMatch(sequence -> sequence > 0)) {
+                    upgradeVersion = counts.version();
+                }
                 clusterVersion = Math.max(clusterVersion, raise.clusterVersion());
+            }
             case RootCommand.FenceShard fence -> recoveryState.applyFence(fence);
             case RootCommand.StartIdEpochs start -> {
                 if (metadata.idEpochs().isEmpty()) {

@@ -116,6 +116,11 @@ public final class RootState {
         return metadata.getClusterVersion();
     }
 
+    /** Returns a version with all edges that releases before 0.6.0 have stored, or 0 if they stored none. It is set with the first cluster version. */
+    public long getUpgradeVersion() {
+        return metadata.getUpgradeVersion();
+    }
+
     public OperationTable getOperations() {
         return metadata.getOperations();
     }

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Logs the stage records of a shard's leader for one term: the calls of bulk loads, and the commits and drops that
+ * Logs the stage records of a shard's leader for one term: the calls of bulk loads and of the backfill, and the commits and drops that
  * follow from the root's decisions. Owned by the event loop.
  *
  * <p>Stage entries are small, and only one is in flight, so a payment shares the disk and the network with at most one.
@@ -47,6 +47,9 @@ public final class StageLeader {
 
     private static final int RECORD_OVERHEAD_BYTES = 64;
     private static final long MAX_EDGE_BACKLOG_BYTES = 96 << 20;
+    /** Above the size of a flush, and below the backlog that refuses writes. */
+    private static final long MAX_BACKFILL_BACKLOG_BYTES = 48 << 20;
+
     private static final long MAX_UNWRITTEN_CHUNK_BYTES = 16 << 20;
     private static final long RETRY_NANOS = 5 * MILLISECOND;
     private static final long PERIOD_NANOS = 500 * MILLISECOND;
@@ -114,6 +117,11 @@ public final class StageLeader {
             // The copy releases the frame, as for edges.
             case StageRequest.AppendReverseEntries(long operationId, Bytes records) ->
                 admitCall(caller, new StageRequest.AppendReverseEntries(operationId, records.copy()));
+            case StageRequest.AppendBackfill append
+            when !log.getBackfill().isContinuedBy(append) ->
+                caller.sendResult(log.getBackfill().getPosition(append.originId()), Bytes.EMPTY);
+            case StageRequest.AppendBackfill(int originId, long startPosition, long endPosition, Bytes batch) ->
+                admitCall(caller, new StageRequest.AppendBackfill(originId, startPosition, endPosition, batch.copy()));
             case StageRequest.AppendChunks append -> admitCall(caller, append);
             default ->
                 caller.sendInvalid("a shard takes no " + groupRequest.getClass().getSimpleName());
@@ -174,6 +182,8 @@ public final class StageLeader {
                         index,
                         stages.getLoadState(append.operationId()) == ShardStages.LoadState.SEALED ? 1 : 0,
                         Bytes.EMPTY);
+            case StageRequest.AppendBackfill append ->
+                new Answer(caller, index, log.getBackfill().getPosition(append.originId()), Bytes.EMPTY);
             case StageRequest.AppendChunks append ->
                 new Answer(caller, index, stages.getChunks().getChunkCount(append.stageId()), Bytes.EMPTY);
             default -> throw new IllegalArgumentException("no caller sends " + record);
@@ -203,11 +213,13 @@ public final class StageLeader {
         }
         boolean hasBacklog = log.getEdgeStore().getStageBacklogBytes() > MAX_EDGE_BACKLOG_BYTES
                 || stages.getChunks().getUnwrittenBytes() > MAX_UNWRITTEN_CHUNK_BYTES;
+        boolean hasWriteBacklog = log.getEdgeStore().getBacklogBytes() > MAX_BACKFILL_BACKLOG_BYTES;
         List<StageRequest.ShardRecord> records = new ArrayList<>();
         int byteCount = 0;
         for (Pending pending : queue) {
             if (byteCount >= TARGET_ENTRY_BYTES
-                    || (hasBacklog && pending.record().getPayloadBytes() > 0)) {
+                    || ((pending.record() instanceof StageRequest.AppendBackfill ? hasWriteBacklog : hasBacklog)
+                            && pending.record().getPayloadBytes() > 0)) {
                 break;
             }
             records.add(pending.record());

@@ -13,6 +13,7 @@ import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Shipment;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
@@ -43,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShardLog {
     /**
      * A checkpoint of format 1 has no ban decisions, one of format 2 no stages, one of format 3 neither completeVersion
-     * nor states of exports, one of format 4 neither changeVersions nor loggedVersion, and one of format 5 no shipping
-     * state.
+     * nor states of exports, one of format 4 neither changeVersions nor loggedVersion, and one of format 5 neither a
+     * shipping state nor the backfill's progress.
      */
     private static final int FORMAT_VERSION = 6;
 
@@ -64,6 +65,7 @@ public final class ShardLog {
             List<ShardEntry> entries,
             ShardStages.Stored stages,
             ShippingState shipping,
+            BackfillProgress backfill,
             @Nullable String damage) {}
 
     private final ServerContext context;
@@ -76,6 +78,7 @@ public final class ShardLog {
     private final ShardStages stages;
     private final ArrayDeque<ShardEntry> unversionedEntries = new ArrayDeque<>();
     private ShippingState shipping;
+    private BackfillProgress backfill = new BackfillProgress();
     private BanFence banFence = new BanFence(0);
     /** Ends the checkpoint that the stores are writing. */
     private @Nullable Runnable onCheckpointDone;
@@ -132,6 +135,10 @@ public final class ShardLog {
 
     public ShippingState getShipping() {
         return shipping;
+    }
+
+    public BackfillProgress getBackfill() {
+        return backfill;
     }
 
     public BanFence getBanFence() {
@@ -246,7 +253,7 @@ public final class ShardLog {
             shipping.advanceEdgeVersion(completeVersion);
         }
         if (entry.isStage()) {
-            entry.stageRecords().forEach(stages::applyRecord);
+            entry.stageRecords().forEach(this::applyStageRecord);
             addWrites(entry.withoutRecords());
         } else {
             addWrites(entry);
@@ -254,6 +261,13 @@ public final class ShardLog {
     }
 
     /** The checkpoint may be a misplaced one, or the log may be from an abandoned history with the same terms. */
+    private void applyStageRecord(StageRequest.ShardRecord record) {
+        switch (record) {
+            case StageRequest.AppendBackfill append -> backfill.applyRecord(append, edgeStore);
+            case StageRequest.LoadRecord step -> stages.applyRecord(step);
+        }
+    }
+
     private void reportMismatch(String mismatch) {
         isRestored = false;
         onMismatch.accept("the shard's checkpoint does not match its log: " + mismatch);
@@ -274,6 +288,7 @@ public final class ShardLog {
             banFence = new BanFence(checkpoint.lastBanVersion());
             stages.restoreState(checkpoint.stages());
             shipping = checkpoint.shipping();
+            backfill = checkpoint.backfill();
             unversionedEntries.clear();
             unversionedBytes = 0;
             checkpoint.entries().forEach(this::addWrites);
@@ -344,6 +359,7 @@ public final class ShardLog {
                 .writeVarint(lastUnrecordedBanVersion)
                 .writeVarint(completeVersion);
         Consumer<Directory> stageWriter = stages.captureCheckpoint(writer);
+        backfill.encode(writer);
         Consumer<ByteWriter> shippingEncoder = shipping.captureState();
         List<ShardEntry> entries = List.copyOf(unversionedEntries);
         BiConsumer<Directory, Runnable> edgeWriter = edgeStore.captureCheckpoint();
@@ -380,6 +396,7 @@ public final class ShardLog {
                     List.of(),
                     ShardStages.Stored.EMPTY,
                     ShippingState.create(context.partitioner(), 0),
+                    new BackfillProgress(),
                     null);
         }
         try {
@@ -392,6 +409,8 @@ public final class ShardLog {
             long completeVersion = content.formatVersion() > 3 ? reader.readVarint() : 0;
             ShardStages.Stored stored =
                     content.formatVersion() > 2 ? ShardStages.Stored.decode(reader) : ShardStages.Stored.EMPTY;
+            BackfillProgress progress =
+                    content.formatVersion() > 5 ? BackfillProgress.decode(reader) : new BackfillProgress();
             stages.getChunks().linkFiles(directory, stored.files());
             return new Checkpoint(
                     cutIndex,
@@ -406,6 +425,7 @@ public final class ShardLog {
                     content.formatVersion() > 5
                             ? ShippingState.decode(reader, context.partitioner())
                             : ShippingState.create(context.partitioner(), completeVersion),
+                    progress,
                     null);
         } catch (CorruptDataException exception) {
             return new Checkpoint(
@@ -418,6 +438,7 @@ public final class ShardLog {
                     List.of(),
                     ShardStages.Stored.EMPTY,
                     ShippingState.create(context.partitioner(), 0),
+                    new BackfillProgress(),
                     exception.toString());
         }
     }

@@ -8,9 +8,12 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GroupRequest;
@@ -60,7 +63,8 @@ public final class ShardScanner {
     public void handleScan(Caller caller, GroupRequest.Scan scan) {
         boolean readsEdges = scan.kind() == GroupRequest.Scan.Kind.COMPONENT_EDGES
                 || scan.kind() == GroupRequest.Scan.Kind.ALL_EDGES
-                || scan.kind() == GroupRequest.Scan.Kind.BARE_NODES;
+                || scan.kind() == GroupRequest.Scan.Kind.BARE_NODES
+                || scan.kind() == GroupRequest.Scan.Kind.NEIGHBORS;
         boolean hasVersion = follower.hasApplied(scan.version());
         if (!reader.isServing() || (follower.isBehind() && !hasVersion)) {
             ShardReader.refuse(caller);
@@ -172,6 +176,7 @@ public final class ShardScanner {
                                     scan.version(),
                                     nodes -> sendSlice(caller, nodes, BareNode::encode))
                             .start(index, scan.position());
+                case NEIGHBORS -> scanNeighbors(caller, scan);
                 case COMPONENT_EDGES ->
                     new ComponentEdgeReader(
                                     follower,
@@ -190,6 +195,39 @@ public final class ShardScanner {
         } catch (CorruptDataException _) {
             refuseCursor(caller);
         }
+    }
+
+    private void scanNeighbors(Caller caller, GroupRequest.Scan scan) {
+        long upgradeVersion = context.view().getUpgradeVersion();
+        int shardCount = context.settings().shardCount();
+        if (upgradeVersion == 0 || log.getBackfill().isComplete(shardCount)) {
+            var position = new ByteReader(scan.position());
+            byte[] key = position.readBytes();
+            log.getEdgeStore()
+                    .readNeighbors(
+                            key,
+                            scan.version(),
+                            position.readBytes(),
+                            scan.limit(),
+                            edges -> sendSlice(
+                                    caller,
+                                    edges == null ? null : addKeyToPosition(key, edges),
+                                    VersionedEdge::encode));
+        } else if (upgradeVersion == ClusterView.UNKNOWN_VERSION) {
+            sendSlice(caller, null, VersionedEdge::encode);
+        } else {
+            runningScans.remove(caller);
+            String reason =
+                    "the edges of earlier releases are still being indexed by their targets, which is %d%% complete on this node's shard"
+                            .formatted(log.getBackfill().computePercent(shardCount));
+            caller.sendResult(1, Bytes.wrap(new ByteWriter().writeString(reason)));
+        }
+    }
+
+    private static Slice<VersionedEdge> addKeyToPosition(byte[] key, Slice<VersionedEdge> edges) {
+        byte[] position = edges.nextPosition();
+        return new Slice<>(
+                edges.items(), position == null ? null : GroupRequest.Scan.encodeNeighborPosition(key, position));
     }
 
     private <T> void sendSlice(Caller caller, @Nullable Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {

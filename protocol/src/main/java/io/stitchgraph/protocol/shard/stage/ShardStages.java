@@ -117,7 +117,7 @@ public final class ShardStages {
         return committedStageIds.size() < activations.size() ? activations.get(committedStageIds.size()) : null;
     }
 
-    public void applyRecord(StageRequest.ShardRecord record) {
+    public void applyRecord(StageRequest.LoadRecord record) {
         switch (record) {
             case StageRequest.AppendEdges(long operationId, long receiptId, Bytes edges) -> {
                 Load load = getLoad(operationId);
