@@ -193,7 +193,9 @@ public final class ColumnRules {
         }
         boolean canBeOneNode = table.header() != null
                 && !hasBothStates
-                && (column.valueCount == 1 || key.equals(mapping.keys().getFirst()));
+                && (column.valueCount == 1
+                        || key.equals(mapping.keys().getFirst())
+                        || (column.falseCount == 0 && ColumnNames.isKnownName(table.getName(key.index()))));
         return !canBeOneNode
                 && mapping.keys().stream()
                         .anyMatch(

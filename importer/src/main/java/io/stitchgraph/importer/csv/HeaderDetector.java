@@ -85,13 +85,13 @@ final class HeaderDetector {
         return header;
     }
 
-    /** Returns the first row that has enough fields to be the header or data, and is no possible comment. */
+    /** Returns the first row that has enough fields to be the header or data. */
     Row getFirstRow() {
         return rows.stream()
-                .filter(row -> (row.getWidth() > 1 || options.isBanList)
-                        && (Boolean.FALSE.equals(options.hasComments)
-                                || !row.getField(0).startsWith("#")
-                                || row.getWidth() > 1))
+                .filter(row -> row.getWidth() > 1
+                        || (options.isBanList
+                                && (!row.getField(0).startsWith("#")
+                                        || rows.getLast().getWidth() == 1)))
                 .findFirst()
                 .orElse(rows.getFirst());
     }
@@ -203,21 +203,28 @@ final class HeaderDetector {
                 .orElse(null);
     }
 
+    /** A date is no id, and neither is a title such as "2027 payments". */
     private static boolean isId(String cell) {
-        return FieldShapes.isLiteral(cell) && !FieldShapes.isDateOrFraction(cell);
+        boolean hasWords = cell.contains(" ") && Character.isLetter(cell.charAt(cell.length() - 1));
+        return FieldShapes.isTypedKey(cell)
+                || (FieldShapes.isLiteral(cell) && !hasWords && !FieldShapes.isDateOrFraction(cell));
     }
 
     /** Text can be a key if its row is as wide as the header, and its column has such text. */
     private boolean canBeKey(Row row, int index, Row header) {
         String cell = row.getField(index);
-        if (FieldShapes.isLiteral(cell) || cell.isEmpty() || cell.endsWith(":") || cell.startsWith("#")) {
+        if (isId(cell)
+                || FieldShapes.isDateOrFraction(cell)
+                || cell.isEmpty()
+                || cell.endsWith(":")
+                || cell.startsWith("#")) {
             return isId(cell);
         }
         if (row.getWidth() < header.getWidth()) {
             return false;
         }
         if (cell.contains(" ")) {
-            return getCellsBelow(header, index).anyMatch(key -> key.contains(" ") && !FieldShapes.isLiteral(key));
+            return getCellsBelow(header, index).anyMatch(key -> key.contains(" ") && !FieldShapes.isTypedKey(key));
         }
         return FieldShapes.hasDigit(cell)
                 || getCellsBelow(header, index).anyMatch(FieldShapes::isWord)

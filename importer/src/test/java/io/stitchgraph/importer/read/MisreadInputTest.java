@@ -208,6 +208,7 @@ class MisreadInputTest extends InputTestBase {
             5001,1772582400¶5002,1772582400 => => Unix times
             a:1,b:1¶source,target,type¶a:2,b:2,paid => => data or a title
             source,target,node,banned¶a:1,c:1,,¶,,a:1,True => --skip-missing => columns of edges and of ban changes
+            12 Elm St¶address¶14 Oak Rd => --bans --node-column=address => data or a title
             abuse,5001¶reason,account_id¶abuse,u17 => --bans --node-column=account_id => data or a title
             b8af79ba¶account_id¶22dfdf46 => --bans => header or data
             source,target¶string,string¶1z34x6,9q87w5¶2z34x7,8q87w4 => => another header

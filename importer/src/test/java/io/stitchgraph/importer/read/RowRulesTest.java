@@ -75,6 +75,7 @@ class RowRulesTest extends InputTestBase {
             5001,1¶5002,1¶5003,0 =>
             5001,1¶5002,1 => --no-header
             1,5001¶0,5002 =>
+            account,card,device¶11,12,0¶21,22,0 => LINKS
             account,card,device¶11,12,1¶…21,22,¶31,32,N/A¶41,42,0 => LINKS
             """)
     void refusesKeyColumnOfFlags(String content, String arguments) {
@@ -176,6 +177,9 @@ class RowRulesTest extends InputTestBase {
             username,reason¶ana,spam¶user,spam¶username,spam¶carl,device => --bans --node-column=username => ana user username carl
             username,reason¶user,device => --bans --node-column=username => user
             user,role¶bob,user¶ann,admin => --bans --node-column=user => bob ann
+            2027 payments,,¶account,card,device¶21,22,¶ => LINKS => a:21-c:22
+            account,card,device¶21,1,¶31,1,¶ => LINKS => a:21-c:1 a:31-c:1
+            ^#blocked¶5001¶5002^ => --bans => 5001 5002
             5001¶5002¶user¶5003 => --bans => 5001 5002 user 5003
             account_id¶5001¶5002¶acct_77¶admin => --bans --node-column=account_id => 5001 5002 acct_77 admin
             account_id,payload¶51,"{¶  ""linked"": [¶    52,¶    53¶  ]¶}"¶54,{} => --bans --node-column=account_id => 51 54
