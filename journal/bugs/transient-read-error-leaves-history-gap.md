@@ -8,15 +8,12 @@
   batches if they reproduce a checksum that it already has. Without that proof, an independent model-run test made it adopt the unread end of an abandoned history.
   It needs no record of the error, so it also heals after a restart.
 - **Cost.** With permanent damage that no peer repairs, those scans take up to a tenth of that history's worker.
-- **Open: errors at a start.** Two attempts were reverted after independent model-run tests.
-  1. A wholly unreadable file was kept. With a permanent error, it then grew without bound.
-  2. Stalled labels also scanned the file's end and the rejected file. Those blocks had missed the comparison of histories at the start. With one directory from an abandoned
-     upgrade, intact servers fetched its blocks and answered wrongly, which is worse than this outage. A fix must compare them first.
-
-  A second start during the errors also replaces the rejected file. `DamageTest.findsUnreadEndOfHistoryAfterPrefixOfLaggingPeer` is expected to fail.
-- **Open: no checksum.** An independent model-run test found two cases in which the proof is missing, so the gap stays as before this fix: real damage within the rescanned range, and a snapshot of 0.4.0.
-  Trusting the ranges that a read error has removed from the index may close both, and was not tried. `DeltaHistoryTest.rescansIntactBlocksAroundRealDamage` and
-  `rescansHistoryWhoseStateOfFormatVersion1LacksChecksums` are expected to fail.
-- **Open: the snapshot.** If all histories have the same real gap, and a read error at a start hides the snapshot's last block, the snapshot that covers the gap is deleted. Keeping it would not suffice: it has
-  positions in the file that was rejected. `DamageTest.keepsSnapshotThatCoversGapAfterReadErrorAtStart` is expected to fail.
+- **Errors at a start.** Two attempts were reverted in 0.5.0. One kept a wholly unreadable file, which then grew while the error lasted. The other scanned the
+  file's end and the rejected file while the labels were stalled; those blocks had missed the comparison of histories at the start, so an abandoned directory could spread them.
+  The migration has since replaced that comparison, and a read error stops it.
+- **The rule of 0.6.0.** A read error at a start renames and deletes nothing, and no snapshot is written until the labels have caught up. If they make no progress, the replica is
+  stopped and started, which repeats the whole load. Refusing to load until the file is readable was rejected: three replicas with bad sectors at different offsets would
+  no longer repair each other. Adding the late blocks to a running index was rejected too, because it cannot use a snapshot that has become readable.
+- **No checksum.** With real damage in the rescanned range, or a snapshot of 0.4.0, there was no checksum to reproduce. The history now remembers the extents that a
+  read error has removed from its index, and trusts those without one.
 - **Tests.** `DamageTest.closesGapAfterTransientReadErrorInEveryHistory`, `DeltaHistoryTest.rescansOnlyBlocksThatReproduceChecksum`.

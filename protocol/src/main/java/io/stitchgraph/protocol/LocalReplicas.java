@@ -361,6 +361,7 @@ final class LocalReplicas implements LocalData {
                             history,
                             getHistoryWorker(groupId),
                             getScrubber(),
+                            () -> restartReplica(groupId),
                             () -> restartEmpty(groupId),
                             shards::get,
                             start));
@@ -385,6 +386,11 @@ final class LocalReplicas implements LocalData {
                 return context.view().getAvoidedIds().contains(context.serverId());
             }
         };
+    }
+
+    private void restartReplica(int groupId) {
+        stopReplica(groupId);
+        adoptPlacement(context.view().getPlacement());
     }
 
     private void restartEmpty(int groupId) {

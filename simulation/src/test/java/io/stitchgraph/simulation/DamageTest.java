@@ -328,7 +328,6 @@ class DamageTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "a snapshot needs its last block in the history")
     void keepsSnapshotThatCoversGapAfterReadErrorAtStart() {
         stopAfterSameLossInEveryHistory();
         for (int serverId = 0; serverId < 3; serverId++) {
@@ -337,6 +336,21 @@ class DamageTest {
         }
         script.runFor(Duration.ofSeconds(5));
         stopAll();
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
+
+        assertAcceptsWriteAfterStart();
+    }
+
+    /** Only the snapshots have the versions that every history has lost. No process restarts after the errors. */
+    @Test
+    void usesSnapshotThatCoversGapOnceItIsReadable() {
+        stopAfterSameLossInEveryHistory();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            markFilesUnreadable(serverId, "history/0/snapshot");
+            cluster.startServer(serverId);
+        }
+        script.runFor(Duration.ofSeconds(20));
+
         cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
 
         assertAcceptsWriteAfterStart();
@@ -461,9 +475,6 @@ class DamageTest {
 
     /** The appended prefix of the lagging server leaves no gap, and hides that the history had more. */
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "blocks that a start has not read were not compared with the peers'")
     void findsUnreadEndOfHistoryAfterPrefixOfLaggingPeer() {
         script.runFor(Duration.ofSeconds(2));
         byte[] laggingHistory = editDisk(2).readFile(HISTORY);
@@ -481,9 +492,9 @@ class DamageTest {
         }
         script.runFor(Duration.ofSeconds(5));
         assertThat(cluster.isReady()).isFalse();
+        assertThat(editDisk(0).listPaths("history/0/deltas.*")).containsExactly(HISTORY);
 
         cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
-
         cluster.waitUntil("ready servers", Duration.ofSeconds(30), cluster::isReady);
         restartAllAndAudit();
     }

@@ -1,7 +1,7 @@
 package io.stitchgraph.testkit;
 
-import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.UnreadableDataException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -46,7 +46,7 @@ final class FileInode implements Inode {
             int offset = (int) (next % PAGE_BYTES);
             int count = Math.min(target.remaining(), PAGE_BYTES - offset);
             if (unreadablePages.get(getPageIndex(next))) {
-                throw new CorruptDataException("cannot read at position=" + next + ": Input/output error");
+                throw new UnreadableDataException("cannot read at position=" + next + ": Input/output error");
             }
             target.put(current.getPage(getPageIndex(next)), offset, count);
             next += count;

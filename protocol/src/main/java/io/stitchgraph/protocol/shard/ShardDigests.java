@@ -41,7 +41,7 @@ public final class ShardDigests {
     }
 
     public @Nullable String findHistoryDamage() {
-        return labels.describeDamage();
+        return labels.hasIncompleteLoad() ? "a file of its labels has a read error" : labels.describeDamage();
     }
 
     public long getHistoryVersion() {

@@ -26,6 +26,7 @@ import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
+import io.stitchgraph.protocol.shard.label.LabelLoadRetry;
 import io.stitchgraph.protocol.shard.label.LabelResources;
 import io.stitchgraph.protocol.shard.label.LabelStore;
 import io.stitchgraph.protocol.shard.leader.ShardLeader;
@@ -79,6 +80,7 @@ public final class ShardReplica implements StateMachine {
     private final ShardScanner scanner;
     private final RankingScanner rankingScanner;
     private final WitnessClient witnessClient;
+    private final LabelLoadRetry loadRetry;
     private final CoalescingTask progressTask;
     private @Nullable Leadership leadership;
     private @Nullable ShardRecoveryCheck recoveryCheck;
@@ -98,6 +100,7 @@ public final class ShardReplica implements StateMachine {
             Supplier<Directory> historyDirectory,
             Executor historyWorker,
             Scrubber scrubber,
+            Runnable restartReplica,
             Runnable restartEmpty,
             IntFunction<@Nullable ShardReplica> localShards,
             Function<StateMachine, Replica> startReplica) {
@@ -127,6 +130,7 @@ public final class ShardReplica implements StateMachine {
         scanner = new ShardScanner(context, reader, follower, log, barrier, this::findSalvageSnapshot);
         rankingScanner = new RankingScanner(context, reader, follower);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
+        loadRetry = new LabelLoadRetry(context, shardId, follower, restartReplica);
         progressTask = new CoalescingTask(context, this::sendProgress);
         progressTask.runAligned(PROGRESS_PERIOD_NANOS);
     }
@@ -208,6 +212,9 @@ public final class ShardReplica implements StateMachine {
         String damage = follower.getLabels().describeDamage();
         if (damage != null) {
             return "damaged: " + damage;
+        }
+        if (follower.getLabels().hasIncompleteLoad()) {
+            return "damaged: a file of its labels had a read error at the start; fetching them from a peer, or reading it again";
         }
         // A full disk cannot store the deltas. The root keeps them meanwhile, and reads are served from memory.
         boolean lacksOnlyCapacity = context.view().getExhaustion() != null && !follower.isBehind();
@@ -587,5 +594,6 @@ public final class ShardReplica implements StateMachine {
                                     && context.view().isRunningNormally()));
         }
         progressTask.runAligned(PROGRESS_PERIOD_NANOS);
+        loadRetry.checkProgress();
     }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.platform.UnreadableDataException;
 import io.stitchgraph.server.platform.ChannelCache.Access;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,7 +68,7 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
                             throw failure;
                         }
                         // A bad sector, or a checksum of the file system or the device that does not match.
-                        throw new CorruptDataException(
+                        throw new UnreadableDataException(
                                 "cannot read %s at position=%d: %s".formatted(path, position, failure.getMessage()));
                     }
                 }));

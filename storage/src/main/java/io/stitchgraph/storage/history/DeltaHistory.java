@@ -6,12 +6,15 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.platform.UnreadableDataException;
 import io.stitchgraph.storage.file.ReadBuffer;
 import io.stitchgraph.storage.history.ExtentIndex.Extent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,10 @@ public final class DeltaHistory implements AutoCloseable {
     private final HistoryBatch.Codec codec;
     private final ExtentIndex index = new ExtentIndex();
     private final ChecksumIndex checksums = new ChecksumIndex();
+
+    /** The extents that a read error has removed from the index. Unlike other bytes outside it, they are known to be of this history. */
+    private final Set<Extent> unreadExtents = new LinkedHashSet<>();
+
     private DiskFile file;
 
     /** The end of the last batch. */
@@ -60,6 +67,7 @@ public final class DeltaHistory implements AutoCloseable {
     private List<Gap> gaps = List.of();
     private List<CorrectedBlock> correctedBlocks = List.of();
     private boolean hasRejectedFile;
+    private boolean hasReadError;
     private boolean hasOnlyTornGaps;
 
     private DeltaHistory(Directory directory, String fileName, long binding) {
@@ -81,14 +89,19 @@ public final class DeltaHistory implements AutoCloseable {
     /**
      * Opens a history without scanning the part that {@link #encodeState} described. Damage there is found when it is read.
      * The caller must {@link #recover} or close the result, which is null if the file does not end that part as state says.
+     *
+     * @throws UnreadableDataException if a read error hides whether it does
      */
     public static @Nullable DeltaHistory resume(Directory directory, long binding, ByteReader state) {
         var history = new DeltaHistory(directory, FILE_NAME, binding);
         try {
             history.decodeState(state);
             return history;
-        } catch (CorruptDataException | DamagedEntryException _) {
+        } catch (CorruptDataException | DamagedEntryException failure) {
             history.close();
+            if (failure instanceof UnreadableDataException) {
+                throw failure;
+            }
             return null;
         }
     }
@@ -122,6 +135,11 @@ public final class DeltaHistory implements AutoCloseable {
                     target.writeBlocks(batch.previousVersion(), batch.blocks());
                 }
             });
+            if (buffer.hasUnreadableBlockFrom(0)) {
+                throw new IllegalStateException(
+                        "a file history/SHARD/" + FILE_NAME
+                                + " of release 0.3.0 has an unreadable block. Start again, or delete that file if the error persists and the shard's other replicas are intact");
+            }
             target.file.sync();
             if (isOwnFile[0] && target.fileBytes > 0) {
                 directory.renameEntry(TEMPORARY_FILE_NAME, FILE_NAME);
@@ -202,6 +220,18 @@ public final class DeltaHistory implements AutoCloseable {
     /** Returns whether {@link #open} has renamed the file to {@link #REJECTED_FILE_NAME}. */
     public boolean hasRejectedFile() {
         return hasRejectedFile;
+    }
+
+    /** Returns whether the device has failed a read of this file since it was opened. */
+    public boolean hasReadError() {
+        return hasReadError;
+    }
+
+    /** Throws {@link UnreadableDataException} if {@link #hasReadError} is true. */
+    public void requireNoReadError() {
+        if (hasReadError) {
+            throw new UnreadableDataException("file " + FILE_NAME + " has an unreadable block");
+        }
     }
 
     public long getDiskBytes() {
@@ -303,10 +333,11 @@ public final class DeltaHistory implements AutoCloseable {
     }
 
     /**
-     * Reads the bytes outside the index again, because a read error may be transient. It keeps the missing batches that it
-     * finds only if they reproduce a known checksum: bytes that were never indexed may be from an abandoned history.
+     * Reads the bytes outside the index again, because a read error may be transient. Bytes that were never indexed may be from an
+     * abandoned history, so their batches are kept only if they reproduce a known checksum.
      */
     public void rescanHoles() {
+        unreadExtents.removeIf(this::restoreExtent);
         var previousExtents = new ByteWriter();
         index.encode(previousExtents);
         var addedVersions = new LongSummaryStatistics();
@@ -364,6 +395,7 @@ public final class DeltaHistory implements AutoCloseable {
         long endPosition = codec.readBatch(new ReadBuffer(file, file.getSize(), 0), lastBatchPosition)
                 .endPosition();
         List<DeltaBlock> blocks = endPosition == fileBytes ? readBlocksAfter(lastVersion - 1, 0) : List.of();
+        requireNoReadError();
         if (blocks.isEmpty()) {
             throw new CorruptDataException("the history lacks lastVersion=%d or a batch that ends at position=%d"
                     .formatted(lastVersion, fileBytes));
@@ -393,13 +425,14 @@ public final class DeltaHistory implements AutoCloseable {
             }
         });
         boolean hasCorrectedTail = scan.getCorrectedBatches().stream().anyMatch(batch -> batch.position() >= fileBytes);
-        if (fileBytes == 0 && storedBytes > 0 && !hasCorrectedTail && !scan.isTornFirstWrite(storedBytes)) {
+        hasReadError |= buffer.hasUnreadableBlockFrom(0);
+        if (hasCorrectedTail || buffer.hasUnreadableBlockFrom(fileBytes)) {
+            // A peer may confirm the correction, and a read error may be transient, so the tail is kept.
+            suspectBytes = storedBytes;
+        } else if (fileBytes == 0 && storedBytes > 0 && !scan.isTornFirstWrite(storedBytes)) {
             hasRejectedFile = true;
             directory.renameEntry(FILE_NAME, REJECTED_FILE_NAME);
             reopenFile();
-        } else if (hasCorrectedTail || buffer.hasUnreadableBlockFrom(fileBytes)) {
-            // A peer may confirm the correction, and a read error may be transient, so the tail is kept.
-            suspectBytes = storedBytes;
         } else if (fileBytes < storedBytes) {
             file.truncate(fileBytes);
         }
@@ -505,6 +538,8 @@ public final class DeltaHistory implements AutoCloseable {
         }
         if (buffer.hasUnreadableBlockFrom(0)) {
             suspectBytes = getDiskBytes();
+            hasReadError = true;
+            unreadExtents.add(extent);
         }
         index.removeExtent(extent);
         batches.stream()
@@ -518,6 +553,27 @@ public final class DeltaHistory implements AutoCloseable {
         reopenFile();
         directory.sync();
         return null;
+    }
+
+    /** Indexes the missing batches of an extent that a read error has removed. Returns false while a retry may find more. */
+    private boolean restoreExtent(Extent extent) {
+        if (hasVersions(extent.afterVersion(), extent.lastVersion())) {
+            return true;
+        }
+        try (DiskFile directFile = directory.openLogFile(FILE_NAME)) {
+            long endPosition = Math.min(extent.endPosition(), directFile.getSize());
+            var buffer = ReadBuffer.createZeroFilling(directFile, endPosition, 2 * ExtentIndex.EXTENT_BYTES);
+            codec.scanBatches(buffer, extent.position(), endPosition, batch -> {
+                if (batch.getLastVersion() > extent.afterVersion()
+                        && batch.previousVersion() < extent.lastVersion()
+                        && !hasVersions(batch.previousVersion(), batch.getLastVersion())) {
+                    index.addBatch(batch);
+                }
+            });
+            return !buffer.hasUnreadableBlockFrom(0);
+        } catch (CorruptDataException | DamagedEntryException _) {
+            return false;
+        }
     }
 
     private void reopenFile() {

@@ -82,6 +82,7 @@ public final class SnapshotReader {
         }
         try {
             List<DeltaBlock> blocks = history.readBlocksAfter(version - 1, 0);
+            history.requireNoReadError();
             if (blocks.isEmpty()
                     || blocks.getFirst().version() != version
                     || blocks.getFirst().computeChecksum() != checksum) {

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeltaHistoryTest {
     private static final long BINDING = 0x1234_5678_9abc_def0L;
@@ -337,9 +336,6 @@ class DeltaHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "a real gap leaves the checksum of the range unknown")
     void rescansIntactBlocksAroundRealDamage() {
         storeLargeBlocks(10);
         new DiskEditor(server.getDisk()).invertBytes(DeltaHistory.FILE_NAME, 0.45, 64);
@@ -354,7 +350,6 @@ class DeltaHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "a snapshot of 0.4.0 has no checksum to reproduce")
     void rescansHistoryWhoseStateOfFormatVersion1LacksChecksums() {
         storeLargeBlocks(10);
         server.getDisk().markBlockUnreadable(DeltaHistory.FILE_NAME, 0);

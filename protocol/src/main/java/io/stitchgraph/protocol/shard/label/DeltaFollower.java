@@ -167,7 +167,12 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
 
     /** Returns true if this replica follows the stream, and has on disk all that it had to catch up on, without gaps. */
     public boolean isCaughtUp() {
-        return !isBehind() && labels.getDurableVersion() >= firstCurrentBlockVersion && labels.describeDamage() == null;
+        return hasReachedStream() && labels.describeDamage() == null;
+    }
+
+    /** Like {@link #isCaughtUp}, but the history may have gaps that the labels are past. */
+    boolean hasReachedStream() {
+        return !isBehind() && labels.getDurableVersion() >= firstCurrentBlockVersion;
     }
 
     public boolean hasApplied(long version) {

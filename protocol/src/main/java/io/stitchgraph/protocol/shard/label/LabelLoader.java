@@ -5,6 +5,7 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;
+import io.stitchgraph.platform.UnreadableDataException;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.shard.stage.ChunkFile;
 import io.stitchgraph.storage.history.DeltaBlock;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class LabelLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(LabelLoader.class);
 
-    /** lastBlock is the newest block of index, and replayCost the cost of the blocks that were replayed. snapshotIndexBytes is the size of the index before that, and 0 without a snapshot. isSnapshotOutdated is true if the snapshot lacks the checksum of its history. */
+    /** lastBlock is the newest block of index, and replayCost the cost of the blocks that were replayed. snapshotIndexBytes is the size of the index before that, and 0 without a snapshot. isSnapshotOutdated is true if the snapshot lacks the checksum of its history. isIncomplete is true if a read error may have kept stored versions from the index. */
     record Result(
             Directory directory,
             long binding,
@@ -31,6 +32,7 @@ final class LabelLoader {
             long snapshotIndexBytes,
             boolean isSnapshotDamaged,
             boolean isSnapshotOutdated,
+            boolean isIncomplete,
             long replayCost) {}
 
     private final ServerContext context;
@@ -41,6 +43,7 @@ final class LabelLoader {
     private DeltaBlock lastBlock = LabelStore.NO_BLOCK;
     private long replayCost;
     private boolean isSnapshotDamaged;
+    private boolean hasSnapshotReadError;
 
     /** True after an activation whose chunks the directory lacks. The replica then fetches the deltas from there on. */
     private boolean isStopped;
@@ -75,6 +78,8 @@ final class LabelLoader {
                 snapshotIndexBytes,
                 isSnapshotDamaged,
                 isSnapshotOutdated,
+                history.hasReadError()
+                        || (hasSnapshotReadError && !history.getGaps().isEmpty()),
                 replayCost);
     }
 
@@ -86,7 +91,14 @@ final class LabelLoader {
             }
             LOGGER.warn(
                     "The label snapshot of shard {} does not match its history, so all of that is replayed", shardId);
-        } catch (CorruptDataException | DamagedEntryException _) {
+        } catch (UnreadableDataException | DamagedEntryException failure) {
+            // The error may be transient, and the snapshot may cover a gap that every history has.
+            LOGGER.warn("The label snapshot of shard {} is kept but not used: {}", shardId, failure.getMessage());
+            isSnapshotDamaged = true;
+            hasSnapshotReadError = true;
+            index = createIndex();
+            return null;
+        } catch (CorruptDataException _) {
             isSnapshotDamaged = true;
             index = createIndex();
         }

@@ -153,14 +153,15 @@ final class LabelSnapshots implements Scrubber.Target {
         scrubber.reportDamage(
                 path,
                 "file " + path
-                        + " is damaged or belongs to another cluster, shard or release. It is deleted, and written again from memory");
+                        + " is damaged, is unreadable, or belongs to another cluster, shard or release. It is written again from memory");
         scrubber.reportRepair(path);
         hasSnapshot = false;
         isSnapshotLost = true;
     }
 
     private boolean isDue() {
-        if (!labels.isLoaded()) {
+        // A snapshot of incomplete labels would replace one that may have the rest.
+        if (!labels.isLoaded() || labels.hasIncompleteLoad()) {
             return false;
         }
         long indexBytes = labels.getIndex(labels.getAppliedVersion()).getMemoryBytes();

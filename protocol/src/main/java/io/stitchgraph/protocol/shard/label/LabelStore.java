@@ -96,6 +96,7 @@ public final class LabelStore implements Scrubber.Target {
     private long unsyncedBytes;
     private long receivedBytesSinceFetch;
     private long rescanDelayNanos = MIN_RESCAN_DELAY_NANOS;
+    private boolean hasIncompleteLoad;
     private boolean isRescanning;
     private boolean isSyncing;
     private boolean isApplyScheduled;
@@ -126,6 +127,17 @@ public final class LabelStore implements Scrubber.Target {
 
     public boolean isLoaded() {
         return loaded != null;
+    }
+
+    /** Returns true if a read error at the start may have hidden stored versions, until {@link #completeLoad}. */
+    public boolean hasIncompleteLoad() {
+        return loaded != null && hasIncompleteLoad;
+    }
+
+    /** Called once the labels have caught up, so that nothing depends on what the start could not read. */
+    void completeLoad() {
+        hasIncompleteLoad = false;
+        Objects.requireNonNull(loaded).snapshots().submitIfDue();
     }
 
     /** Returns the index for reads at readVersion or before. */
@@ -362,6 +374,7 @@ public final class LabelStore implements Scrubber.Target {
                     new DeltaQueue(result.index()),
                     result.history(),
                     new LabelSnapshots(context, resources, this, result, scrubber));
+            hasIncompleteLoad = result.isIncomplete();
             lastBlock = result.lastBlock();
             durableVersion = lastBlock.version();
             version = durableVersion;
