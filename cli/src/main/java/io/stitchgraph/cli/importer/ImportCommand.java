@@ -150,6 +150,7 @@ public final class ImportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         validateArguments();
+        input.isFeed = isStream;
         RecordSink sink;
         try (inputFiles) {
             inputFiles.addArguments(files);

@@ -97,7 +97,9 @@ record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter ou
         } else if (hasDirectory
                 || files.stream().anyMatch(ExportSummary::isWhole)
                 || (isRelease030 && files.size() == 1)) {
-            failure = "the input has not ended the restore; pass --restore if more files follow";
+            failure = "the input has not ended the restore; pass "
+                    + (isRelease030 ? "--completes-restore if it is whole, or " : "")
+                    + "--restore if more files follow";
         }
         if (failure != null) {
             throw new IllegalArgumentException("the cluster still refuses checks: " + failure);

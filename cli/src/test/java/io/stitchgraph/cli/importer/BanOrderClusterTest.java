@@ -124,6 +124,40 @@ class BanOrderClusterTest {
                 .isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            csv    | source,target | account:1,card:%s
+            bare   |               | account:1,card:%s
+            spaces |               | account:1 card:%s
+            json   |               | {"source":"account:1","target":"card:%s"}
+            """)
+    @Timeout(60)
+    void storesEachLineOfASlowFeedBeforeTheNext(String name, String header, String rowFormat) throws Exception {
+        var producer = new PipedOutputStream();
+        InputStream original = System.in;
+        System.setIn(new PipedInputStream(producer));
+        try (producer) {
+            var result = CompletableFuture.supplyAsync(
+                    () -> runCommand(cluster, "import", "--stream"), Thread::startVirtualThread);
+            producer.write((header == null ? "" : header + "\n").getBytes(StandardCharsets.UTF_8));
+            for (String id : List.of(name + 1, name + 2, name + 3)) {
+                producer.write((rowFormat.formatted(id) + "\n").getBytes(StandardCharsets.UTF_8));
+                producer.flush();
+                while (!client.readComponent("card:" + id, ReadMode.FRESH)
+                        .component()
+                        .exists()) {
+                    assertThat(result).isNotDone();
+                    Thread.sleep(20);
+                }
+            }
+            producer.close();
+
+            assertThat(result.join().exitCode()).as(result.join().error()).isZero();
+        } finally {
+            System.setIn(original);
+        }
+    }
+
     @Test
     void failsIfAFileChangesAfterItsCheck() throws IOException {
         Path file = Files.writeString(directory.resolve("growing.jsonl"), formatBan("g0") + formatEdge("g0"));

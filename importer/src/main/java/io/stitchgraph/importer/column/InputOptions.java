@@ -182,6 +182,9 @@ public final class InputOptions {
             description = "State that no shard is missing once these exports of release 0.3.0 are loaded.")
     public boolean completesRestore;
 
+    /** True if an input may pause for any time, so that its sample cannot wait for more lines. */
+    public boolean isFeed;
+
     @Option(
             names = {"--verbatim-keys", "--allow-formatted-numbers"},
             description = "Accept keys that look altered or misread, like 4.1E+15, 216.0 or [7], as they are.")

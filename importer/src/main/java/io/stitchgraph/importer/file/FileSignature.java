@@ -1,7 +1,5 @@
 package io.stitchgraph.importer.file;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.util.regex.Pattern;
@@ -46,7 +44,13 @@ enum FileSignature {
     /** Leaves the position of stream unchanged. */
     static FileSignature detect(BufferedInputStream stream) throws IOException {
         stream.mark(MAX_LENGTH);
-        String bytes = new String(stream.readNBytes(MAX_LENGTH), ISO_8859_1);
+        var bytes = new StringBuilder();
+        for (int value; bytes.length() < MAX_LENGTH && (value = stream.read()) >= 0; ) {
+            bytes.append((char) value);
+            if (value == '\n' && stream.available() == 0) {
+                break; // The next line of a feed can be far away, and no binary format pauses after a line.
+            }
+        }
         stream.reset();
         for (FileSignature signature : values()) {
             if (signature.start.matcher(bytes).lookingAt()) {

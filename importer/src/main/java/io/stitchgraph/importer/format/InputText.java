@@ -12,8 +12,10 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.ThreadUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,11 @@ public record InputText(
     public static final int SAMPLE_LINE_COUNT = 200;
     private static final int SAMPLE_LENGTH = 1 << 18;
 
+    /** A feed's sample has the lines that arrive this long after the first. */
+    private static final Duration FEED_SAMPLE_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration FEED_POLL_INTERVAL = Duration.ofMillis(10);
+
     /** It exceeds the length of an export's line in which every character is escaped. */
     private static final int MAX_EXPORT_LINE_BYTES = 1 << 13;
 
@@ -64,13 +71,13 @@ public record InputText(
         while (reader.skipLeadingLine()) {
             lineOffset++;
         }
-        String sample = peekSample(reader);
+        String sample = peekSample(reader, runOptions.isFeed);
         Character statedDelimiter = null;
         if (sample.startsWith(DELIMITER_DIRECTIVE) && sample.indexOf('\n') == DELIMITER_DIRECTIVE.length() + 1) {
             statedDelimiter = sample.charAt(DELIMITER_DIRECTIVE.length());
             reader.readLine();
             lineOffset++;
-            sample = peekSample(reader);
+            sample = peekSample(reader, runOptions.isFeed);
         }
         if (sample.lines().findFirst().orElse("").contains("\0")) {
             throw new InputException(
@@ -96,11 +103,12 @@ public record InputText(
         return StringUtils.stripStart(line.toString(StandardCharsets.UTF_8), BYTE_ORDER_MARK);
     }
 
-    private static String peekSample(BufferedReader reader) throws IOException {
+    private static String peekSample(BufferedReader reader, boolean isFeed) throws IOException {
         reader.mark(SAMPLE_LENGTH + SAMPLE_LINE_COUNT + 2 * MAX_LINE_LENGTH);
         StringBuilder sample = new StringBuilder();
+        long deadlineNanos = System.nanoTime() + FEED_SAMPLE_TIMEOUT.toNanos();
         for (int count = 0; count < SAMPLE_LINE_COUNT && sample.length() < SAMPLE_LENGTH; count++) {
-            String line = reader.readLine();
+            String line = isFeed && count > 0 && !waitForText(reader, deadlineNanos) ? null : reader.readLine();
             if (line == null) {
                 break;
             }
@@ -110,6 +118,17 @@ public record InputText(
         // While a mark is valid, each read from the decoder copies all text after it.
         reader.mark(0);
         return sample.toString();
+    }
+
+    /** Returns false if reader has no text by deadlineNanos. */
+    private static boolean waitForText(BufferedReader reader, long deadlineNanos) throws IOException {
+        while (!reader.ready()) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                return false;
+            }
+            ThreadUtils.sleepQuietly(FEED_POLL_INTERVAL);
+        }
+        return true;
     }
 
     /** Reads lines without the byte-order marks of concatenated files, and without a Markdown fence around them. */
