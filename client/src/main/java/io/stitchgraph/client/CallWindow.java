@@ -39,7 +39,7 @@ final class CallWindow {
     /** Returns null if the call has a slot, which it must release, and else the error to report. */
     synchronized @Nullable StitchgraphException tryAcquire(long nowNanos) {
         StitchgraphException error = findRefusal(nowNanos);
-        if (error == null && slowerWindow != null && inFlightCount >= MIN_SIZE) {
+        if (error == null && slowerWindow != null) {
             error = slowerWindow.findOverloadRefusal(nowNanos);
         }
         inFlightCount += error == null ? 1 : 0;
