@@ -217,6 +217,8 @@ class ShippingTest {
         assertThat(acceptedWrite.isSuccessful()).isTrue();
         assertThat(getOutboxBytes(leaderId)).isLessThan(maxOutboxBytes);
         assertThat(exportEdges(readerId, THIRD, ReadMode.FRESH)).containsExactly(edge);
+        var export = new ChunkedExport(script.client, readerId, DESTINATION, ReadMode.FRESH);
+        assertThat(export.waitForLastCall().describeFailure()).contains("some edges have not reached their shard");
         isDropped = _ -> false;
         script.recoverAndAudit();
     }

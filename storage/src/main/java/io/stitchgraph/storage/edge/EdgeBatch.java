@@ -39,9 +39,18 @@ public final class EdgeBatch {
     public static final class Writer implements Visitor {
         private final ByteWriter output = new ByteWriter();
         /** The records of the last group, whose length is not known yet. */
-        private final ByteWriter records = new ByteWriter();
+        private final ByteWriter records;
 
         private long recordVersion;
+
+        public Writer() {
+            this(64);
+        }
+
+        /** groupCapacity is the expected size of the largest group. */
+        public Writer(int groupCapacity) {
+            records = new ByteWriter(groupCapacity);
+        }
 
         /** Adds the records in a range of array as they are. */
         @Override

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -123,16 +124,19 @@ public final class EdgeOutbox {
 
     /** Adds each edge of entry for its source's shard, and its reverse entry for its target's. */
     void addEntry(ShardEntry entry, long version) {
+        int edgeBytes = 0;
+        for (WriteBatch batch : entry.batches()) {
+            edgeBytes += batch.edges().length();
+        }
+        // Each edge has two records. The margin covers an uneven split, because growing a writer costs most of the
+        // time.
+        int capacity = 128 + edgeBytes / queues.length * 5 / 2;
         Int2ObjectMap<EdgeBatch.Writer> writers = new Int2ObjectOpenHashMap<>(4);
+        IntFunction<EdgeBatch.Writer> getWriter =
+                shardId -> writers.computeIfAbsent(shardId, _ -> new EdgeBatch.Writer(capacity));
         for (WriteBatch batch : entry.batches()) {
             Bytes edges = batch.edges();
-            EdgeBatch.routeEdges(
-                    version,
-                    edges.array(),
-                    edges.offset(),
-                    edges.length(),
-                    partitioner,
-                    shardId -> writers.computeIfAbsent(shardId, _ -> new EdgeBatch.Writer()));
+            EdgeBatch.routeEdges(version, edges.array(), edges.offset(), edges.length(), partitioner, getWriter);
         }
         var watermark = new Watermark(entry.index(), entry.term(), version);
         for (Int2ObjectMap.Entry<EdgeBatch.Writer> routed : writers.int2ObjectEntrySet()) {
