@@ -20,6 +20,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 ## Writes and reads
 
 - [The short write path](write-path.md)
+- [Logging a payment where it arrives, and shipping its edges](local-log.md)
 - [The latency of a write with its check](latency.md)
 - [Confirming the version of a fresh read](read-version.md)
 - [Reading before the version is known](change-digest.md)
