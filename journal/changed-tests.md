@@ -12,7 +12,7 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `BanOrderTest.doesNotStarveOppositeRequests` | An unban among 1,000 bans of its key may now be skipped. Every request must still succeed, no ban may be skipped, and the oracle checks each skip. |
 | `ScriptedFaultTest.timedOutBanInLogDoesNotUndoUnban` | The ban gets its version after the one that the unban is based on. So the node must stay banned exactly if the unban reports it, and a second unban must lift the ban for good. |
 | `FailoverTest.basesUnbanOnVersionFromStartOfCall` of `client` | An expected failure, deleted. The two calls overlap, so either order is right, and the API says so. |
-| `LimitsTest.admitsLargestWritesBesideSmallOnes` | It passed on one seed of eight ([below](#from-040-to-050)), and shorter ban messages changed that seed's order of events. It now keeps both tiny limits and its 5 s on three seeds with a disk ten times as fast, and allows 25 s on the default disk, where eight seeds took 7 to 19 s. |
+| `LimitsTest.admitsLargestWritesBesideSmallOnes` | For a while it had a faster disk or a longer timeout, because it passed on one seed of eight ([below](#from-040-to-050)). **Restored,** with its original limits on four seeds, which pass now that a flush sizes its files by its own bytes. |
 | The checker from 20 servers up | **Restored.** Each server gets the same load at any size. A lighter one needs `--delay-factor`. |
 | `WarmUpTest.preallocatesTheHeapAndFreesItAgain` | **Restored.** It counts only the bytes of threads that have ended, so no live thread can stand in for the preallocation while the test waits. |
 | `FullDiskIT.reportsDiskWithoutInodesAsFull` | **Restored** by `DiskReserveTest`, whose call fails as on an exceeded quota. It detects the planted defect in which a waiting call does not count as a full disk. |

@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Legal requests and settings at their limits. journal/code-review.md has the bugs that these scripts showed. */
@@ -67,18 +66,10 @@ class LimitsTest {
         assertThat(script.client.waitForCall(check).isSuccessful()).isTrue();
     }
 
-    /**
-     * With both tiny limits, an expired write waits for a checkpoint of thousands of 1 KiB files. That takes up to 19 s on
-     * the default disk, so the default timeout needs a faster one.
-     */
     @ParameterizedTest
-    @CsvSource({"1, 0.1, 5000", "2, 0.1, 5000", "3, 0.1, 5000", "1, 1, 25000"})
-    void admitsLargestWritesBesideSmallOnes(long seed, double diskLatencyFactor, long timeoutMillis) {
-        var script = new ScriptedCluster(seed, 3, 1);
-        script.cluster
-                .getServerIds()
-                .forEach(id -> script.getServer(id).getDisk().setLatencyFactor(diskLatencyFactor));
-        checkLargestWrites(script, timeoutMillis);
+    @ValueSource(longs = {1, 2, 3, 4})
+    void admitsLargestWritesBesideSmallOnes(long seed) {
+        checkLargestWrites(new ScriptedCluster(seed, 3, 1));
     }
 
     @ParameterizedTest
@@ -99,18 +90,14 @@ class LimitsTest {
     }
 
     private static void checkLargestWrites(ScriptedCluster script) {
-        checkLargestWrites(script, DEFAULT_TIMEOUT_MILLIS);
-    }
-
-    private static void checkLargestWrites(ScriptedCluster script, long timeoutMillis) {
         List<String> keys = createKeys("key", MAX_REQUEST_ITEM_COUNT, MAX_KEY_BYTES);
         List<TextEdge> edges =
                 keys.stream().map(key -> new TextEdge(key, key, "link")).toList();
 
         script.sendEdge(0, "a", "b");
-        Call<Components> edgeWrite = script.client.writeEdges(0, edges, List.of(), timeoutMillis);
+        Call<Components> edgeWrite = script.client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS);
         script.sendEdge(1, "c", "d");
-        Call<BanResult> banWrite = script.client.writeBans(1, keys, true, timeoutMillis);
+        Call<BanResult> banWrite = script.client.writeBans(1, keys, true, DEFAULT_TIMEOUT_MILLIS);
         script.client.waitForAllCalls();
 
         assertThat(edgeWrite.getResult().stamp().version()).isPositive();
