@@ -35,8 +35,15 @@ final class FaultInjector {
         OLDER_DISK_AND_REBOOT,
         FLIPPED_BITS,
         ROLLING_RESTART,
-        REPLACE_DEAD_SERVER
+        REPLACE_DEAD_SERVER,
+        ROLLING_UPGRADE,
+        ROLLING_ROLLBACK,
+        FINALIZE_UPGRADE
     }
+
+    /** These need a next release, and make sense only in a given order. */
+    static final List<FaultType> UPGRADE_STEPS =
+            List.of(FaultType.ROLLING_UPGRADE, FaultType.ROLLING_ROLLBACK, FaultType.FINALIZE_UPGRADE);
 
     static final List<FaultType> SHORT_SCHEDULE = List.of(
             FaultType.PAUSE_ROOT_LEADER, FaultType.KILL_SHARD_MAJORITY, FaultType.EMPTY_DISK, FaultType.REBOOT_ALL);
@@ -48,13 +55,21 @@ final class FaultInjector {
     private final FaultRunner runner;
     private final RecordingClient client;
     private final RandomGenerator random;
+    private final UpgradeInjector upgrades;
 
-    FaultInjector(LocalCluster cluster, Path snapshotDirectory, FaultRunner runner, long seed) {
+    FaultInjector(
+            LocalCluster cluster,
+            Path snapshotDirectory,
+            FaultRunner runner,
+            long seed,
+            Path launcher,
+            Path nextLauncher) {
         this.cluster = cluster;
         this.snapshotDirectory = snapshotDirectory;
         this.runner = runner;
         client = runner.client();
         random = new SplittableRandom(seed);
+        upgrades = new UpgradeInjector(cluster, client, this::restartGracefully, launcher, nextLauncher);
     }
 
     void injectFault(FaultType type) throws IOException, InterruptedException {
@@ -100,14 +115,12 @@ final class FaultInjector {
                         .flatMap(List::stream)
                         .distinct()
                         .toList()) {
-                    runFault(
-                            name,
-                            List.of(serverId),
-                            /* isSigterm= */ true,
-                            () -> cluster.terminateServer(serverId),
-                            () -> cluster.runCommand("start", "--server", serverId));
+                    restartGracefully(name, serverId, () -> {});
                 }
             }
+            case ROLLING_UPGRADE -> upgrades.upgradeServers(name);
+            case ROLLING_ROLLBACK -> upgrades.rollBackServers(name);
+            case FINALIZE_UPGRADE -> upgrades.finalizeUpgrade(name);
             case EMPTY_DISK -> emptyDisk(anyId);
             case OLDER_DISK, OLDER_DISK_AND_REBOOT ->
                 restoreOlderDisk(name, anyId, type == FaultType.OLDER_DISK_AND_REBOOT);
@@ -156,6 +169,19 @@ final class FaultInjector {
                     }
                 },
                 () -> cluster.runCommand("start", "--server", deadId));
+    }
+
+    private void restartGracefully(String name, int serverId, Action whileStopped)
+            throws IOException, InterruptedException {
+        runFault(
+                name,
+                List.of(serverId),
+                /* isSigterm= */ true,
+                () -> cluster.terminateServer(serverId),
+                () -> {
+                    whileStopped.run();
+                    cluster.runCommand("start", "--server", serverId);
+                });
     }
 
     private void emptyDisk(int serverId) throws IOException, InterruptedException {

@@ -17,24 +17,39 @@ import org.jspecify.annotations.Nullable;
 
 /** Controls the processes and files of a local cluster through the launcher and cluster.json. Single-threaded. */
 final class LocalCluster implements AutoCloseable {
-    private final List<String> launchCommand;
+    private final List<String> commandPrefix;
     private final Path directory;
+    private Path launcher;
 
     /** @param serverCores the cores of the servers as taskset lists them, or null for those of this process */
     LocalCluster(Path launcher, @Nullable String serverCores, Path directory) {
         // In this process's session, a command would get only a fraction of one server's share of those cores.
-        launchCommand = serverCores == null
-                ? List.of(launcher.toString())
-                : List.of("setsid", "--wait", "taskset", "--cpu-list", serverCores, launcher.toString());
+        commandPrefix =
+                serverCores == null ? List.of() : List.of("setsid", "--wait", "taskset", "--cpu-list", serverCores);
+        this.launcher = launcher;
         this.directory = directory;
     }
 
     /** Runs a "cluster" subcommand on this cluster's directory. */
     void runCommand(String subcommand, Object... arguments) throws IOException, InterruptedException {
-        var command = new ArrayList<>(launchCommand);
-        command.addAll(List.of("cluster", subcommand, "--directory", directory.toString()));
+        var command = new ArrayList<>(commandPrefix);
+        command.addAll(List.of(launcher.toString(), "cluster", subcommand, "--directory", directory.toString()));
         Stream.of(arguments).forEach(argument -> command.add(argument.toString()));
         runProcess(command);
+    }
+
+    /** Selects the release of the later commands, and so of the servers that they start. */
+    void setLauncher(Path newLauncher) {
+        launcher = newLauncher;
+    }
+
+    void finalizeUpgrade(int serverId) throws IOException, InterruptedException {
+        runProcess(List.of(
+                launcher.toString(),
+                "cluster",
+                "finalize-upgrade",
+                "--url",
+                getUrl(serverId).toString()));
     }
 
     URI getUrl(int serverId) throws IOException {

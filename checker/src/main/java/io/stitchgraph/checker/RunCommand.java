@@ -32,7 +32,7 @@ final class RunCommand implements Callable<Integer> {
             names = "--faults",
             split = ",",
             paramLabel = "FAULT",
-            description = "The faults in order: ${COMPLETION-CANDIDATES}. Default: all, shuffled.")
+            description = "The faults in order: ${COMPLETION-CANDIDATES}. Default: all but the last three, shuffled.")
     private @Nullable List<FaultType> faultTypes;
 
     @Option(names = "--rounds", paramLabel = "N", description = "Repetitions of the faults. Default: ${DEFAULT-VALUE}.")
@@ -61,6 +61,12 @@ final class RunCommand implements Callable<Integer> {
     private Path launcher;
 
     @Option(
+            names = "--next-launcher",
+            paramLabel = "FILE",
+            description = "The bin/stitchgraph of the next release, for the three faults of a rolling upgrade.")
+    private @Nullable Path nextLauncher;
+
+    @Option(
             names = "--server-cores",
             paramLabel = "LIST",
             description =
@@ -75,6 +81,9 @@ final class RunCommand implements Callable<Integer> {
         if (serverCount < 3) {
             throw new IllegalArgumentException("--servers=" + serverCount + " must be 3 or more");
         }
+        if (nextLauncher == null && !Collections.disjoint(createSchedule(), FaultInjector.UPGRADE_STEPS)) {
+            throw new IllegalArgumentException("the faults " + FaultInjector.UPGRADE_STEPS + " need --next-launcher");
+        }
         Path outputDirectory =
                 directory == null ? Files.createTempDirectory("stitchgraph-history") : Files.createDirectory(directory);
         Path historyFile = outputDirectory.resolve("history.jsonl.gz");
@@ -86,7 +95,13 @@ final class RunCommand implements Callable<Integer> {
             try (var client = new RecordingClient(history, cluster.getUrl(0), null, null, load.isBesideBench)) {
                 var intensity = isShort ? Workload.Intensity.SHORT : Workload.Intensity.FULL;
                 new Recorder(history, client, seed).recordHistory(load.applyTo(intensity), runner -> {
-                    var injector = new FaultInjector(cluster, outputDirectory.resolve("older-disk"), runner, seed);
+                    var injector = new FaultInjector(
+                            cluster,
+                            outputDirectory.resolve("older-disk"),
+                            runner,
+                            seed,
+                            launcher,
+                            Objects.requireNonNullElse(nextLauncher, launcher));
                     for (FaultType type : createSchedule()) {
                         injector.injectFault(type);
                     }
@@ -106,6 +121,7 @@ final class RunCommand implements Callable<Integer> {
         var schedule = new ArrayList<FaultType>();
         for (int round = 0; round < roundCount; round++) {
             var allTypes = new ArrayList<>(List.of(FaultType.values()));
+            allTypes.removeAll(FaultInjector.UPGRADE_STEPS);
             Collections.shuffle(allTypes, random);
             schedule.addAll(Objects.requireNonNullElse(faultTypes, isShort ? FaultInjector.SHORT_SCHEDULE : allTypes));
         }

@@ -258,6 +258,14 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                 json -> json.getLong("placementEpoch"));
     }
 
+    /** See {@link StitchgraphClient#finalizeUpgrade}. */
+    public CompletableFuture<Integer> finalizeUpgrade() {
+        return send(
+                Request.createPost(
+                        Kind.IDEMPOTENT_WRITE, "/v1/admin/finalize-upgrade", RequestEncoder.encodeEmptyObject()),
+                json -> json.getInt("clusterVersion"));
+    }
+
     /** The call behind {@code cluster bootstrap}. The result is the number of replicas that it has changed. */
     public CompletableFuture<Integer> bootstrapServer(URI server) {
         Request request =

@@ -77,6 +77,12 @@ public record ClusterStatus(
                 : 0;
     }
 
+    /** Returns the number that decides which formats the servers write, or 0 if that server does not know it. */
+    public int getClusterVersion() {
+        JsonObject status = JsonObject.parse(json.getBytes(StandardCharsets.UTF_8));
+        return status.hasValue("clusterVersion") ? status.getInt("clusterVersion") : 0;
+    }
+
     /** Returns the restore in progress. */
     public Optional<RestoreStatus> findRestore() {
         return RestoreStatus.decodeField(JsonObject.parse(json.getBytes(StandardCharsets.UTF_8)));

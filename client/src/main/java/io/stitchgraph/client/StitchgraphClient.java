@@ -338,6 +338,11 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.removeServer(serverId));
     }
 
+    /** Ends a rolling upgrade, after which no server can be rolled back, and returns the cluster version. Needs the admin token. */
+    public int finalizeUpgrade() {
+        return transport.await(async::finalizeUpgrade);
+    }
+
     /**
      * Makes the unverified replicas of the given server trust their disk, which loses acknowledged writes if that disk
      * is old. Returns their count. Needs the admin token.

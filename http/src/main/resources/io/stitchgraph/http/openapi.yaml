@@ -522,6 +522,24 @@ paths:
                   foundedReplicaCount: { type: integer }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/admin/finalize-upgrade:
+    post:
+      operationId: finalizeUpgrade
+      summary: Ends a rolling upgrade, after which no server can be rolled back. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The cluster version, which is now the highest that the servers support.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [clusterVersion]
+                properties:
+                  clusterVersion: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/admin/force-verification:
     post:
       operationId: forceVerification

@@ -158,6 +158,8 @@ class AccessControlTest {
         assertThat(client.post("/v1/components", "{'nodes':['a']}", header).status())
                 .isEqualTo(readStatus);
         assertThat(client.post("/v1/bans", BAN, header).status()).isEqualTo(writeStatus);
+        assertThat(client.post("/v1/admin/finalize-upgrade", "{}", header).status())
+                .isEqualTo(adminStatus);
         assertThat(client.post("/v1/admin/bootstrap", "{}", header).status()).isEqualTo(adminStatus);
         assertThat(client.post("/v1/admin/force-verification", "{}", header).status())
                 .isEqualTo(adminStatus);

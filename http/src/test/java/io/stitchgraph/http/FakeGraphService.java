@@ -308,6 +308,11 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
+    public void finalizeUpgrade(long timeoutMillis, Callback<Integer> callback) {
+        callback.handleSuccess(7);
+    }
+
+    @Override
     public void bootstrapServer(Callback<Integer> callback) {
         callback.handleSuccess(4);
     }

@@ -280,6 +280,8 @@ class GraphCallsTest {
                         "{'id':7,'peerAddress':'db7:7401','url':'https://db7:7400','machine':'db7','zone':'b'}")
                 .assertJson("{'placementEpoch':2}");
         client.exchange(RawClient.formatHead("DELETE", "/v1/admin/servers/3")).assertJson("{'placementEpoch':3}");
+        client.exchange(RawClient.formatHead("POST", "/v1/admin/finalize-upgrade"))
+                .assertJson("{'clusterVersion':7}");
         client.exchange(RawClient.formatHead("POST", "/v1/admin/bootstrap")).assertJson("{'foundedReplicaCount':4}");
         client.exchange(RawClient.formatHead("POST", "/v1/admin/force-verification"))
                 .assertJson("{'verifiedReplicaCount':2}");

@@ -11,8 +11,10 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.upgrade.MinVersionStore;
 import io.stitchgraph.protocol.upgrade.StampStore;
 import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.storage.history.DeltaBlock;
@@ -38,6 +40,8 @@ final class DataUpgrade {
         if (dataDirectory.listNames().isEmpty()) {
             stamps.writeStamp(Messenger.FOUNDING_STAMP);
         }
+        // This refuses a directory of a later release before any file is opened.
+        new MinVersionStore(dataDirectory).openRange(ClusterVersionRange.SUPPORTED);
         if (!dataDirectory.listNames().contains(MARKER_FILE)) {
             bindFiles(platform, settings, serverId, foundingPlacement);
         } else if (stamps.readStamp() == Messenger.NO_STAMP) {

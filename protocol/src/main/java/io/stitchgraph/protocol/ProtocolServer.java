@@ -7,6 +7,7 @@ import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.HandoverState;
 import io.stitchgraph.protocol.api.ServerAddress;
@@ -47,6 +48,7 @@ import io.stitchgraph.protocol.root.RootRoutes;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.protocol.shard.ShardRoutes;
 import io.stitchgraph.protocol.upgrade.Migration;
+import io.stitchgraph.protocol.upgrade.RollingUpgrade;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.host.ReplicationHost;
@@ -73,6 +75,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final LocalReplicas replicas;
     private final RecoveryEpochsFilter recoveryEpochsFilter;
     private final Migration migration;
+    private final RollingUpgrade upgrade;
     private final ServerMonitor monitor;
     private final CatchUpBarrier catchUpBarrier;
     private final JobRunner jobs;
@@ -103,6 +106,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink, gateway.getGroupCaller());
         migration = new Migration(context, replicas, gateway.getOperations());
+        upgrade = new RollingUpgrade(context, rootLink);
         recoveryEpochsFilter = new RecoveryEpochsFilter(context, replicas);
         messenger.setFilter(recoveryEpochsFilter);
         catchUpBarrier = new CatchUpBarrier(context, replicas.getShards().values());
@@ -233,6 +237,16 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     @Override
+    public void finalizeUpgrade(long timeoutMillis, Callback<Integer> callback) {
+        upgrade.finalizeUpgrade(timeoutMillis, callback);
+    }
+
+    /** Returns the cluster versions at which this server can run. A peer's must overlap them. */
+    public ClusterVersionRange getClusterVersions() {
+        return upgrade.getRange();
+    }
+
+    @Override
     public int forceVerification() {
         List<Replica> unverified = context.view()
                 .getPlacement()
@@ -260,6 +274,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         gateway.registerHandlers(messageRouter);
         replicas.registerHandlers(messageRouter);
         migration.registerHandlers(messageRouter);
+        upgrade.registerHandlers(messageRouter);
         rootLink.registerHandlers(messageRouter);
         messageRouter.addHandler(CallRequest.class, this::handleCall);
         messageRouter.addHandler(Message.Replication.class, this::handleReplication);

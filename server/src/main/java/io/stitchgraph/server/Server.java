@@ -147,6 +147,7 @@ public final class Server {
     private void startProtocol(
             Platform platform, TcpNetwork network, boolean isFounding, CompletableFuture<ProtocolServer> result) {
         ProtocolServer protocol = ProtocolServer.start(platform, config.settings(), serverId, isFounding);
+        network.setClusterVersions(protocol::getClusterVersions);
         protocol.setWarmingUp(true);
         protocol.setAccessDigest(
                 () -> AccessSettings.create(access, config.placeholderIds()).computeDigest());

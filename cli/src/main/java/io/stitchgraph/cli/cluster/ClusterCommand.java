@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             InitCommand.class,
             PrintSecretsCommand.class,
             BootstrapCommand.class,
+            FinalizeUpgradeCommand.class,
             AddServerCommand.class,
             RemoveServerCommand.class,
             RenewCertificatesCommand.class,

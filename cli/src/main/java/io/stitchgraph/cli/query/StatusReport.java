@@ -94,7 +94,12 @@ final class StatusReport {
         int moveCount = health.getMovingGroups().size();
         lines.addAll(TerminalText.formatTable(List.of(
                 List.of("Health", health.getLevel().toString()),
-                List.of("Release", String.join(", ", health.getReleases())),
+                List.of(
+                        "Release",
+                        String.join(", ", health.getReleases())
+                                + (view.getClusterVersion() == 0
+                                        ? ""
+                                        : " (cluster version " + view.getClusterVersion() + ")")),
                 List.of("Version", Long.toString(view.version())),
                 List.of("Oldest version", Long.toString(view.oldestVersion())),
                 List.of(

@@ -127,18 +127,23 @@ public final class OperatorEndpoints {
     }
 
     void bootstrapServer(Exchange exchange) {
-        changeReplicas(exchange, service::bootstrapServer, "foundedReplicaCount");
+        callForNumber(exchange, service::bootstrapServer, "foundedReplicaCount");
+    }
+
+    void finalizeUpgrade(Query query, Exchange exchange) {
+        callForNumber(
+                exchange, callback -> service.finalizeUpgrade(query.getTimeoutMillis(), callback), "clusterVersion");
     }
 
     void forceVerification(Exchange exchange) {
-        changeReplicas(
+        callForNumber(
                 exchange, callback -> callback.handleSuccess(service.forceVerification()), "verifiedReplicaCount");
     }
 
     /** The body is absent or an empty object. */
-    private static void changeReplicas(Exchange exchange, Consumer<Callback<Integer>> change, String countField) {
+    private static void callForNumber(Exchange exchange, Consumer<Callback<Integer>> change, String fieldName) {
         Runnable call = () -> exchange.<Integer>callService(
-                change, count -> exchange.respondWithFields(1, json -> json.writeNumberField(countField, count)));
+                change, number -> exchange.respondWithFields(1, json -> json.writeNumberField(fieldName, number)));
         if (exchange.hasBody()) {
             exchange.parseBody(OperatorEndpoints::parseEmptyObject, _ -> call.run());
         } else {

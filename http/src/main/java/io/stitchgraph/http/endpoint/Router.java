@@ -48,6 +48,7 @@ public record Router(
             case ADD_SERVER -> operator.addServer(query, exchange);
             case REMOVE_SERVER -> operator.removeServer(query, exchange);
             case ACCESS_SETTINGS -> operator.getAccessSettings(exchange);
+            case FINALIZE_UPGRADE -> operator.finalizeUpgrade(query, exchange);
             case BOOTSTRAP -> operator.bootstrapServer(exchange);
             case FORCE_VERIFICATION -> operator.forceVerification(exchange);
             case LIVE -> operator.checkLiveness(exchange);

@@ -34,6 +34,7 @@ public enum Route {
     ADD_SERVER("POST", "/v1/admin/servers", Role.ADMIN),
     REMOVE_SERVER("DELETE", "/v1/admin/servers/", Role.ADMIN),
     ACCESS_SETTINGS("GET", "/v1/admin/access-settings", Role.ADMIN),
+    FINALIZE_UPGRADE("POST", "/v1/admin/finalize-upgrade", Role.ADMIN),
     BOOTSTRAP("POST", "/v1/admin/bootstrap", Role.ADMIN),
     FORCE_VERIFICATION("POST", "/v1/admin/force-verification", Role.ADMIN),
     LIVE("GET", "/health/live", null),

@@ -66,6 +66,9 @@ public interface GraphService {
     /** Makes this server's empty replicas found their groups, unless they know of an election. The result is their count. */
     void bootstrapServer(Callback<Integer> callback);
 
+    /** Raises the cluster version to the highest that every server supports, which ends the chance of a rollback. Returns that version. */
+    void finalizeUpgrade(long timeoutMillis, Callback<Integer> callback);
+
     /** The operator's override: this server's unverified replicas trust their disk. Returns their count. */
     int forceVerification();
 }

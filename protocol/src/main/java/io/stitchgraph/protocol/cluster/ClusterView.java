@@ -56,6 +56,7 @@ public final class ClusterView {
     private @Nullable String migrationWait;
     private int clusterVersion;
     private long upgradeVersion = UNKNOWN_VERSION;
+    private IntConsumer clusterVersionListener = _ -> {};
     private boolean hasChecks;
     private Timeouts timeouts = Timeouts.DEFAULT;
     private StreamMessage.ClusterOverview overview = StreamMessage.ClusterOverview.EMPTY;
@@ -218,7 +219,7 @@ public final class ClusterView {
         migrationWait = reason;
     }
 
-    /** Returns the highest cluster version that this process has heard of, or 0. The root has committed it. */
+    /** Returns the highest cluster version that this process has heard of, or 0. Code may write the formats of any version up to it. */
     public int getClusterVersion() {
         return clusterVersion;
     }
@@ -226,6 +227,11 @@ public final class ClusterView {
     /** Returns a version with all edges that releases before 0.6.0 have stored, 0 if they stored none, or UNKNOWN_VERSION. */
     public long getUpgradeVersion() {
         return upgradeVersion;
+    }
+
+    /** listener gets each higher cluster version before it takes effect. */
+    public void setClusterVersionListener(IntConsumer listener) {
+        clusterVersionListener = listener;
     }
 
     public Placement getPlacement() {
@@ -412,9 +418,12 @@ public final class ClusterView {
     public void setOverview(StreamMessage.ClusterOverview newOverview) {
         List<Integer> oldLeaders = overview.shardLeaders();
         overview = newOverview;
-        clusterVersion = Math.max(clusterVersion, newOverview.clusterVersion());
         if (newOverview.clusterVersion() > 0) {
             upgradeVersion = newOverview.upgradeVersion();
+        }
+        if (newOverview.clusterVersion() > clusterVersion) {
+            clusterVersionListener.accept(newOverview.clusterVersion());
+            clusterVersion = newOverview.clusterVersion();
         }
         List<Integer> leaders = newOverview.shardLeaders();
         for (int shardId = 0; shardId < Math.min(leaders.size(), shardLeaders.length); shardId++) {

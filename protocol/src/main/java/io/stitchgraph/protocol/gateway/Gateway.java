@@ -84,6 +84,8 @@ public final class Gateway implements GraphService {
 
         void bootstrapServer(Callback<Integer> callback);
 
+        void finalizeUpgrade(long timeoutMillis, Callback<Integer> callback);
+
         int forceVerification();
 
         /** Returns true if this server has a replica of shardId that is in contact with a leader and a majority. */
@@ -342,6 +344,11 @@ public final class Gateway implements GraphService {
     @Override
     public void bootstrapServer(Callback<Integer> callback) {
         administration.bootstrapServer(callback);
+    }
+
+    @Override
+    public void finalizeUpgrade(long timeoutMillis, Callback<Integer> callback) {
+        administration.finalizeUpgrade(timeoutMillis, callback);
     }
 
     @Override

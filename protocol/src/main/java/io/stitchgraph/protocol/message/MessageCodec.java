@@ -71,6 +71,8 @@ public final class MessageCodec {
             new Type<>(122, RecoveryEpochsMessage.Attestation.class, RecoveryEpochsMessage.Attestation::decode),
             new Type<>(150, MigrationMessage.Query.class, MigrationMessage.Query::decode),
             new Type<>(151, MigrationMessage.Report.class, MigrationMessage.Report::decode),
+            new Type<>(153, UpgradeMessage.Request.class, UpgradeMessage.Request::decode),
+            new Type<>(154, UpgradeMessage.Response.class, UpgradeMessage.Response::decode),
             new Type<>(152, RootCommand.RaiseClusterVersion.class, RootCommand.RaiseClusterVersion::decode),
             new Type<>(48, ReleaseMessage.Query.class, ReleaseMessage.Query::decode),
             new Type<>(49, ReleaseMessage.Grant.class, ReleaseMessage.Grant::decode),

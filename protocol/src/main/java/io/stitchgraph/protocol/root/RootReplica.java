@@ -275,6 +275,8 @@ public final class RootReplica implements StateMachine {
             currentLeader.handleShippingProgress(progress);
         } else if (command instanceof RootCommand.RequestShipping(long version)) {
             currentLeader.requestShipping(version);
+        } else if (command instanceof RootCommand.RaiseClusterVersion raise) {
+            currentLeader.raiseClusterVersion(raise);
         }
     }
 

@@ -11,6 +11,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
@@ -184,6 +185,8 @@ class MessageCodecTest {
             new ReplicaMessage.HistoryProgress(1, 2, true, true, false),
             new ReplicaMessage.StageProgress(1, 2, 3),
             new RootCommand.RaiseClusterVersion(6),
+            new UpgradeMessage.Request(-1, 7),
+            new UpgradeMessage.Response(-1, new ClusterVersionRange(6, 7)),
             new MigrationMessage.Query(1, "a", -2, List.of(PROBE), 3),
             new MigrationMessage.Report(
                     List.of(1),

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class PeerAdmission {
     private final Map<String, String> settings;
     private final Listener listener;
     private Membership membership = NO_MEMBERSHIP;
+    private Supplier<ClusterVersionRange> clusterVersions = () -> ClusterVersionRange.SUPPORTED;
     private boolean isRemoved;
 
     /** @param settings the values that must be equal on all servers, by name, in the same order on all */
@@ -51,6 +53,10 @@ public final class PeerAdmission {
         this.serverId = serverId;
         this.settings = settings;
         this.listener = listener;
+    }
+
+    void setClusterVersions(Supplier<ClusterVersionRange> clusterVersions) {
+        this.clusterVersions = clusterVersions;
     }
 
     String getClusterId() {
@@ -93,7 +99,7 @@ public final class PeerAdmission {
                 clusterId,
                 serverId,
                 receiverId,
-                ClusterVersionRange.SUPPORTED,
+                clusterVersions.get(),
                 Math.max(0, membership.epoch()),
                 List.copyOf(settings.values()),
                 listener.areSettingsConfirmed(),
@@ -108,9 +114,9 @@ public final class PeerAdmission {
         if (isRemoved) {
             return "this server was removed from the cluster";
         }
-        if (!handshake.clusterVersions().overlaps(ClusterVersionRange.SUPPORTED)) {
+        if (!handshake.clusterVersions().overlaps(clusterVersions.get())) {
             return "server %d supports cluster version %s, and this server %s; upgrade the one with the lower version"
-                    .formatted(peerId, handshake.clusterVersions(), ClusterVersionRange.SUPPORTED);
+                    .formatted(peerId, handshake.clusterVersions(), clusterVersions.get());
         }
         if (!admitsPeer(peerId, handshake.placementEpoch())) {
             return "server %d is not in the placement of epoch %d".formatted(peerId, membership.epoch());

@@ -13,6 +13,7 @@ import io.stitchgraph.platform.FileDescriptors;
 import io.stitchgraph.platform.Membership;
 import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.platform.Network;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.server.platform.NettyEventLoop;
 import io.stitchgraph.server.platform.Transport;
 import java.net.InetSocketAddress;
@@ -31,6 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,6 +106,11 @@ public final class TcpNetwork implements Network {
         if (hasTrustChanged) {
             List.copyOf(connections).forEach(connection -> connection.close("the trusted CAs changed"));
         }
+    }
+
+    /** Refuses each later handshake whose range does not overlap the one that clusterVersions then supplies. */
+    public void setClusterVersions(Supplier<ClusterVersionRange> clusterVersions) {
+        admission.setClusterVersions(clusterVersions);
     }
 
     /** Starts to accept connections. Call it no later than in the task that sends the first frame. */

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.Membership;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,6 +45,20 @@ class PeerAdmissionTest implements PeerAdmission.Listener {
         assertThat(List.of(events.take(), events.take()))
                 .containsExactlyInAnyOrder(
                         "hashSeed is 7 here and 8 on server 1", "hashSeed is 8 here and 7 on server 0");
+    }
+
+    @Test
+    void admitsOnlyPeerWithCommonClusterVersion() throws Exception {
+        TestEndpoint finalized = startEndpoint(0, "7", FOUNDING);
+        finalized.network.setClusterVersions(() -> new ClusterVersionRange(107, 107));
+        TestEndpoint peer = startEndpoint(1, "7", FOUNDING);
+        var peerVersions = new AtomicReference<>(new ClusterVersionRange(106, 106));
+        peer.network.setClusterVersions(peerVersions::get);
+        assertRefused(peer, finalized);
+
+        peerVersions.set(new ClusterVersionRange(106, 107));
+
+        assertAdmitted(peer, finalized);
     }
 
     @Test

@@ -71,7 +71,7 @@ public final class RootLeader {
                     context.platform().random().nextLong() & ClusterMetadata.IdEpoch.TAG_MASK));
         }
         if (state.getClusterVersion() == 0) {
-            enqueueCommand(new RootCommand.RaiseClusterVersion(ClusterVersionRange.SUPPORTED.min()));
+            enqueueCommand(new RootCommand.RaiseClusterVersion(ClusterVersionRange.SUPPORTED.max()));
         }
         if (state.getVersion() == 0) {
             // A cluster that replaces an earlier one must refuse that one's versions, like those of a lost history.
@@ -157,6 +157,13 @@ public final class RootLeader {
 
     public void requestShipping(long version) {
         versions.requestShipping(Math.min(version, state.getVersion()));
+    }
+
+    /** The sender has raised the lowest version of every server. It repeats the command until the overview has the version. */
+    public void raiseClusterVersion(RootCommand.RaiseClusterVersion command) {
+        if (command.clusterVersion() > state.getClusterVersion() && !appender.isQueueFull()) {
+            enqueueCommand(command);
+        }
     }
 
     public void handleRankingResult(RankingScan.Result result) {
