@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.core.label.LabelIndex;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cost of a component that has changed in many versions. */
+@Tag("slow")
 class LongHistoryTest {
     private static final int HEAVY_THRESHOLD = 512;
     private static final int VERSION_COUNT = 50_000;

@@ -20,6 +20,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * again at the end. Facts are as old as the window floor allows, and a restored stitcher runs beside the original.
  * Indexes restart from images that were copied while they changed. Some runs begin with the deltas of release 0.3.0.
  */
+@Tag("slow")
 final class StitchingPropertyTest {
     private static final int VERSION_COUNT = 60;
     private static final int[] SHARD_COUNTS = {1, 2, 3, 16, 70, 1000};

@@ -3,10 +3,12 @@ package io.stitchgraph.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class FaultScheduleTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
     private static final long SEED_COUNT = Long.getLong("seedCount", 150);

@@ -12,12 +12,14 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Work leaves a slow or draining server, whatever its role, and a slow zone or disk. All times are virtual. */
+@Tag("slow")
 final class AvoidedServerTest {
     private static final Duration ADDED_DELAY = Duration.ofMillis(20);
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(5);

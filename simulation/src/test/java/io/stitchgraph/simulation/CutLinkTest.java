@@ -16,12 +16,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One link between two servers is cut. No request to any server may fail, and each takes less than a failover. */
+@Tag("slow")
 class CutLinkTest {
     private static final Duration MAX_GAP = Duration.ofSeconds(1);
 

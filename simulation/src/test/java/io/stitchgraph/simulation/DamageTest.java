@@ -13,12 +13,14 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damaged and misplaced files on three servers, each of which hosts the root and both shards. */
+@Tag("slow")
 class DamageTest {
     private static final String HISTORY = "history/0/deltas";
     private static final String LABEL_FILE = "scratch/0-.*/labels/shared-labels-[0-9-]*";

@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Payments with a deadline of 50 ms while one server stops, pauses or leaves, in virtual time. */
+@Tag("slow")
 class DeadlineTest {
     private static final Duration DEADLINE = Duration.ofMillis(50);
     private static final Duration PAYMENT_INTERVAL = Duration.ofMillis(5);

@@ -23,11 +23,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Legal requests and settings at their limits. journal/code-review.md has the bugs that these scripts showed. */
+@Tag("slow")
 class LimitsTest {
     private static final int MAX_REQUEST_ITEM_COUNT = 10_000;
     private static final int MAX_KEY_BYTES = 256;

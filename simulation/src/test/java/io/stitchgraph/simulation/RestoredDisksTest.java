@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster whose disks were restored from different moments is exact, or refuses and says why. */
+@Tag("slow")
 class RestoredDisksTest {
     private static final String ROOT_LOSS = "the root group lacks versions that another server has seen";
     private static final Duration AUDIT_DURATION = Duration.ofSeconds(15);

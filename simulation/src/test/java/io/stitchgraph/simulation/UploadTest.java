@@ -21,9 +21,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Bulk loads that end before their labeling. */
+@Tag("slow")
 class UploadTest {
     private static final long TIMEOUT_MILLIS = 5000;
 

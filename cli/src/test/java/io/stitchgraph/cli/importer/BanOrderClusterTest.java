@@ -31,6 +31,7 @@ import org.apache.commons.lang3.ThreadUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The order of an ordinary import's bans and edges. Every account is banned, so no version may approve its card. */
 @Timeout(300)
+@Tag("slow")
 class BanOrderClusterTest {
     @TempDir
     static Path directory;

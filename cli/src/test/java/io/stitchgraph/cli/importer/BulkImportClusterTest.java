@@ -29,12 +29,14 @@ import java.util.stream.Stream;
 import org.apache.commons.io.input.BrokenInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Bulk loads into a real process. The steps share one cluster, and the first needs it empty. */
 @Timeout(300)
+@Tag("slow")
 class BulkImportClusterTest {
     @TempDir
     Path directory;

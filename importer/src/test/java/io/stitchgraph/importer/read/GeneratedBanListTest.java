@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Ban lists whose titles, column names and reasons resemble each other lose no ban and ban no cleared node, or are refused. */
+@Tag("slow")
 class GeneratedBanListTest extends InputTestBase {
     private static final int LIST_COUNT = 3000;
 

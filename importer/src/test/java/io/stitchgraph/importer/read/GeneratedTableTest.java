@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.StringUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A table gives exactly its edges and bans, or the import fails. Without a defect, it does not fail. */
+@Tag("slow")
 class GeneratedTableTest extends InputTestBase {
     private static final int SEED_COUNT = Integer.getInteger("stitchgraph.tableSeedCount", 150);
 

@@ -13,11 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 2 is absent from a group whose checkpoint has 8 MiB. The entries cannot be compressed. */
+@Tag("slow")
 class ArchiveTest {
     private static final int CHECKPOINT_SIZE = 8 << 20;
     private static final int ENTRY_BYTES = 1000;

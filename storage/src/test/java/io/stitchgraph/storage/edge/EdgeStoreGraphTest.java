@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Compares every kind of read with a {@link GraphModel}, through late batches, dropped repeats, loads, removals, periods,
  * merges, evicted filters, and restarts that replay a log.
  */
+@Tag("slow")
 class EdgeStoreGraphTest {
     private final GraphModel model = new GraphModel();
     /** What has been applied to the store since its last checkpoint began. */
