@@ -104,6 +104,12 @@ Counting the filters would have made an upgraded cluster refuse writes for the s
 of the heap, which they would have filled before reaching the limit. With all of the spare memory for the cache, the 100 million edges above took 120 MiB of 118, because the process
 needs some slack. With half they take 75 MiB.
 
+## The merge of an idle store
+
+A server that had missed a tenth of the edges rewrote two thirds of its edge files in 9 s, soon after it was ready. That was the full merge of an idle store, which starts at 4% of
+redundant bytes and ran unpaced, because no edges arrived. Using the 12% of a busy store there too raised the size at rest by more than its test allows (29.1 B against 27.5 for random keys). So
+the merge stays, and now advances at the minimum rate of 4 MiB/s. That test waits 40 s for it instead of 30, with the same bounds.
+
 ## The backfill
 
 | Option | Verdict |

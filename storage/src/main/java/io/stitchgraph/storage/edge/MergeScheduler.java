@@ -151,11 +151,15 @@ final class MergeScheduler {
     private void startMerge(int tier, List<FileRun> runs) {
         List<FileRun> inputs = List.copyOf(runs);
         availableRuns.removeAll(inputs);
+        // Nothing waits for a full merge but a migration, and reads share the disk even while nothing is written.
+        boolean isAlwaysPaced = tier == FULL_MERGE && inputs.stream().noneMatch(FileRun::isLegacy);
         var pacer = new JobPacer(
                 context.loop,
                 context.limits.stepBytes(),
                 tier == FULL_MERGE ? () -> FULL_MERGE_PACE * context.mergeBudget.getAddedBytes() : owner::getAddedBytes,
-                () -> context.mergeBudget.hasAdditionAfter(context.loop.getNanoTime() - RunSet.PACING_NANOS)
+                () -> (isAlwaysPaced
+                                || context.mergeBudget.hasAdditionAfter(
+                                        context.loop.getNanoTime() - RunSet.PACING_NANOS))
                         && owner.hasSmallBacklog());
         var job = new MergeJob(
                 context,

@@ -69,7 +69,7 @@ class EdgeDiskUseTest {
     @CsvSource({"account:, " + HEX + ", 17", "'', " + HEX + "ghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ, 27.5"})
     void storesEdgesCompactlyAfterVersionGaps(String prefix, String digits, double maxBytesPerEdge) {
         addBatches(1, prefix, digits);
-        fixture.runWithCheckpoints(Duration.ofSeconds(30));
+        fixture.runWithCheckpoints(Duration.ofSeconds(40));
 
         assertThat((double) fixture.measureDiskBytes() / EDGE_COUNT).isLessThan(maxBytesPerEdge);
         assertThat(fixture.root.openDirectory("work").listNames()).hasSizeLessThan(64);
@@ -101,6 +101,38 @@ class EdgeDiskUseTest {
         isInTransfer.set(false);
         fixture.runWithCheckpoints(Duration.ofSeconds(30));
         assertThat(fixture.store.getRunCount()).isEqualTo(1);
+    }
+
+    @Test
+    void spreadsFullMergeOfIdleStoreOverTime() {
+        var isInTransfer = new AtomicBoolean(true);
+        fixture.store.watchCheckpointTransfers(isInTransfer::get);
+        addBatches(1, "account:", HEX);
+        fixture.runWithCheckpoints(Duration.ofSeconds(30));
+
+        isInTransfer.set(false);
+        fixture.runWithCheckpoints(Duration.ofSeconds(4));
+        assertThat(fixture.mergeBudget.isPermitHeld()).isTrue();
+        fixture.runWithCheckpoints(Duration.ofSeconds(10));
+        assertThat(fixture.store.getRunCount()).isEqualTo(1);
+    }
+
+    @Test
+    void storesBothDirectionsWithinTargetAlsoAfterRepeatsInLaterPeriods() {
+        for (long period = 0; period < 3; period++) {
+            for (int index = 0; index < EDGE_COUNT / BATCH_EDGES; index++) {
+                var writer = new EdgeBatch.Writer();
+                writer.markPeriod(period << 30);
+                StoreFixture.routeEdges(
+                        (period << 30) + 1 + index * 500_000L, createBatch(index, "account:", HEX), writer);
+                fixture.addBatch(fixture.dropRepeats(writer.toByteArray()));
+                fixture.runWithCheckpoints(Duration.ofMillis(200));
+            }
+            fixture.runWithCheckpoints(Duration.ofSeconds(60));
+            fixture.replaceCheckpoint();
+
+            assertThat((double) fixture.measureDiskBytes() / EDGE_COUNT).isLessThan(33);
+        }
     }
 
     @Test
