@@ -88,7 +88,20 @@ merges before its log has replayed them.
 
 **A repeat is cheaper than it would have been with reverse entries, but not cheaper than in 0.5.0.** The search took 7 µs for each direction here, where 0.5.0 took 2.3 µs on each
 replica of a quieter host. The wrong guess was that a lookup costs the same in a batch as in a flush: a flush of 600,000 sorted edges shares each block among many. The
-profile is flat: 37% reading the block, 21% filters, 14% its offsets and 14% the binary search.
+profile is flat: 37% reading the block, 21% filters, 14% its offsets and 14% the binary search. On three servers at 100,000 edges/s, half of them repeats, the search was a fifth of the
+servers' samples outside the kernel's polling and syncs, and all of the store a third.
+
+That profile hid the filters' cache misses, one after another for each run. With 4 million edges, of which half of a batch repeats, the variants ran side by side, two processes each:
+
+| CPU for each searched edge, µs | Batches of 500 edges | Batches of 10 |
+| --- | --- | --- |
+| Entries in the batch's order | 7.3 to 8.3 | 18 to 21 |
+| Sorted, with all filter tests before the block reads | 6.9 to 7.9 | 20 to 23 |
+| The first again, in a later run | 7.6 to 8.7 | 20 to 22 |
+| Sorted, and each filter's words located first and then loaded without a branch (chosen) | 6.0 to 6.7 | 20 to 22 |
+
+A bare `pread` of a block took 1.7 µs on that host. A cache of recent repeats would help skewed traffic. It was not built: an exact one needs about 128 B for each entry, and a
+fingerprint that a client could make collide would lose an edge.
 
 ## Reads
 
@@ -119,8 +132,14 @@ the merge stays, and now advances at the minimum rate of 4 MiB/s. That test wait
 | The origin logs its progress, or uses its outbox | Disks that are restored to different moments could leave an origin believing in entries that a destination lacks |
 | The origin pushes, and only the destinations record progress (chosen) | Completeness follows from the destination's own log. It costs a call to each shard after each election, in an upgraded cluster only. |
 
+Three local servers with 4.9 million edges of 0.5.0 took 13 s from ready to the first answer, beside the migration's audit. Their edge files grew from 58 to 119 MB, the size of a new
+cluster with those edges. Answering before the last page, omitting half of a load's reverse entries, and reading without waiting for shipments were planted. `BackfillTest` found the first, and the
+simulation the others, in 8 and 7 of 40 seeds.
+
 ## A load's reverse entries
 
 A gateway could route both entries of each uploaded edge. But a loader's batch has one shard, and would then call all of them, repeats would be sent twice, and a load that 0.5.0 had
 uploaded would have none. So each worker of the job sends those of its distinct edges, beside the labeling. It calls the leaders directly: an exchange between the workers
 cannot slow its senders down for a receiver that waits for its log, such as a hub's.
+
+A load of 4 million rows took 18.0 s with 0.5.0 and 18.7 s now, in one run each. Parsing bounds it, so that does not show the cost on a large cluster, whose logs now take each edge twice.

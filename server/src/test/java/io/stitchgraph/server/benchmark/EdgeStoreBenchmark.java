@@ -56,6 +56,7 @@ public final class EdgeStoreBenchmark {
     private static final long VERSION_GAP = 1L << 44;
     private static final long DISK_SAMPLE_NANOS = 100_000_000;
     private static final int MAX_DEGREE = 30;
+    private static final int SEARCHED_EDGE_COUNT = 400_000;
     private static final int READ_COUNT = 20_000;
     private static final byte[] START = {};
 
@@ -106,6 +107,7 @@ public final class EdgeStoreBenchmark {
                 benchmark.measureWrites("repeats in a new period", repeatCount, edgesPerSecond, /* isStaged= */ false);
             }
             benchmark.measureRestore();
+            benchmark.measureRepeatSearch();
             benchmark.measureReads();
             benchmark.measureScans();
             benchmark.measureCursor();
@@ -219,6 +221,27 @@ public final class EdgeStoreBenchmark {
                 (System.nanoTime() - startNanos) / 1e6,
                 (double) callOnLoop(store::getMemoryBytes) / distinctEdgeCount,
                 damage);
+    }
+
+    /** Half of the edges are stored. The figure includes whatever else the process does meanwhile. */
+    private void measureRepeatSearch() {
+        var random = new SplittableRandom(5);
+        for (int batchEdgeCount : new int[] {500, 500, 500, 500, 10, 10}) {
+            List<byte[]> batches = Stream.generate(() -> {
+                        var records = new ByteWriter();
+                        random.longs(batchEdgeCount, 0, 2 * distinctEdgeCount)
+                                .forEach(index -> stream.createEdge(index).encode(records));
+                        return createBatch(List.of(records.toByteArray()));
+                    })
+                    .limit(SEARCHED_EDGE_COUNT / batchEdgeCount)
+                    .toList();
+            long startNanos = Meters.getOtherThreadsCpuNanos();
+            batches.forEach(
+                    batch -> this.<byte[]>awaitCall(onDone -> store.dropRepeats(batch, 0, batch.length, onDone)));
+            System.out.printf(
+                    "search in batches of %d edges: cpu=%d ns/edge%n",
+                    batchEdgeCount, (Meters.getOtherThreadsCpuNanos() - startNanos) / SEARCHED_EDGE_COUNT);
+        }
     }
 
     /** Later rounds repeat 20 edges before each read, which stay unflushed. */

@@ -59,15 +59,40 @@ final class FileRun implements Run {
         return new FileRun(List.copyOf(files.subList(count, files.size())), versionOffset, partitioner);
     }
 
-    /** Returns unfilteredResult if the filter that would decide is not in memory. */
-    boolean mayContainEdge(long sortKey, boolean unfilteredResult) {
-        return testFilter(KeyFilter.Kind.SORT_KEYS, sortKey, sortKey, unfilteredResult);
+    /**
+     * Sets flag in those of flags whose element of the ascending sortKeys the run may have. Where a filter is not in memory,
+     * it does so only if flagsUnfiltered.
+     */
+    void flagEdges(long[] sortKeys, long[] flags, long flag, boolean flagsUnfiltered) {
+        for (int start = 0, end; start < sortKeys.length; start = end) {
+            int fileIndex = findFileIndex(sortKeys[start]);
+            if (fileIndex == lastKeys.length) {
+                return;
+            }
+            end = start + 1;
+            while (end < sortKeys.length && sortKeys[end] <= lastKeys[fileIndex]) {
+                end++;
+            }
+            KeyFilter filter = files.get(fileIndex).getFilter(KeyFilter.Kind.SORT_KEYS);
+            if (filter != null) {
+                filter.flagKeys(sortKeys, start, end, flags, flag);
+            } else if (flagsUnfiltered) {
+                for (int index = start; index < end; index++) {
+                    flags[index] |= flag;
+                }
+            }
+        }
     }
 
     /** The first file that reaches a source hash has it, if any has. */
     @Override
     public boolean mayContainSource(int sourceHash) {
-        return testFilter(KeyFilter.Kind.SOURCE_HASHES, sourceHash, EdgeView.getMinSortKey(sourceHash), true);
+        int fileIndex = findFileIndex(EdgeView.getMinSortKey(sourceHash));
+        if (fileIndex == lastKeys.length) {
+            return false;
+        }
+        KeyFilter filter = files.get(fileIndex).getFilter(KeyFilter.Kind.SOURCE_HASHES);
+        return filter == null || filter.mayContainKey(sourceHash);
     }
 
     @Override
@@ -78,14 +103,5 @@ final class FileRun implements Run {
     @Override
     public FileRun shiftVersions(long offset) {
         return offset == 0 ? this : new FileRun(files, versionOffset + offset, partitioner);
-    }
-
-    private boolean testFilter(KeyFilter.Kind kind, long key, long minSortKey, boolean unfilteredResult) {
-        int fileIndex = findFileIndex(minSortKey);
-        if (fileIndex == lastKeys.length) {
-            return false;
-        }
-        KeyFilter filter = files.get(fileIndex).getFilter(kind);
-        return filter == null ? unfilteredResult : filter.mayContainKey(key);
     }
 }

@@ -77,16 +77,35 @@ final class KeyFilter {
     }
 
     boolean mayContainKey(long key) {
-        int match = Arrays.binarySearch(firstKeys, key);
-        int partition = match >= 0 ? match : -match - 2;
-        if (partition < 0) {
-            return false;
-        }
         long hash = HashCommon.murmurHash3(key);
-        long mask = computeMask(hash);
+        return findMissingBits(findWordIndex(key, hash), hash) == 0;
+    }
+
+    /**
+     * Sets flag in those of flags[start, end) whose element of keys the filter accepts. The second loop has no branch that
+     * depends on a word, so its cache misses overlap.
+     */
+    void flagKeys(long[] keys, int start, int end, long[] flags, long flag) {
+        var selectedWords = new int[end - start];
+        for (int index = start; index < end; index++) {
+            selectedWords[index - start] = findWordIndex(keys[index], HashCommon.murmurHash3(keys[index]));
+        }
+        for (int index = start; index < end; index++) {
+            long missingBits = findMissingBits(selectedWords[index - start], HashCommon.murmurHash3(keys[index]));
+            flags[index] |= flag & ~((missingBits | -missingBits) >> (Long.SIZE - 1));
+        }
+    }
+
+    /** A key before the first partition is tested in that one. */
+    private int findWordIndex(long key, long hash) {
+        int match = Arrays.binarySearch(firstKeys, key);
+        int partition = Math.max(0, match >= 0 ? match : -match - 2);
         int start = wordIndexes[partition];
-        return (words.getAtIndex(JAVA_LONG, start + selectWord(hash, wordIndexes[partition + 1] - start)) & mask)
-                == mask;
+        return start + selectWord(hash, wordIndexes[partition + 1] - start);
+    }
+
+    private long findMissingBits(int wordIndex, long hash) {
+        return computeMask(hash) & ~words.getAtIndex(JAVA_LONG, wordIndex);
     }
 
     private static int selectWord(long hash, int wordCount) {

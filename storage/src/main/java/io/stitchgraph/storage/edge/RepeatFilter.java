@@ -1,10 +1,18 @@
 package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.platform.ByteReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
-/** Copies an {@link EdgeBatch} without its repeats, for one call of {@link EdgeStore#dropRepeats}. Runs on a worker. */
-final class RepeatFilter implements EdgeBatch.Visitor {
+/**
+ * Copies an {@link EdgeBatch} without its repeats, for one call of {@link EdgeStore#dropRepeats}. It looks the entries up
+ * in sorted order, so that it passes through each file and its index once. Runs on a worker.
+ */
+final class RepeatFilter {
     /** With files beyond the page cache, writing a repeat is faster than finding it. This bounds a batch's delay. */
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -13,10 +21,13 @@ final class RepeatFilter implements EdgeBatch.Visitor {
     private final StoreContext context;
     private final RepeatLookup lookup;
     private final long startNanos;
-    private final EdgeBatch.Writer output = new EdgeBatch.Writer();
     private final EdgeView entry = new EdgeView();
-    private int entryCount;
-    private boolean hasTimedOut;
+
+    // These are indexed by an entry's ordinal in the batch.
+    private final LongArrayList sortKeys = new LongArrayList();
+    private final LongArrayList versions = new LongArrayList();
+    private final IntArrayList offsets = new IntArrayList();
+    private final BitSet repeatOrdinals = new BitSet();
 
     /** Called on the event loop. */
     RepeatFilter(StoreContext context, RepeatLookup lookup) {
@@ -26,33 +37,68 @@ final class RepeatFilter implements EdgeBatch.Visitor {
     }
 
     byte[] filterBatch(byte[] array, int offset, int length) {
-        EdgeBatch.readBatch(array, offset, length, this);
-        return output.toByteArray();
+        EdgeBatch.readBatch(array, offset, length, this::indexEntries);
+        findRepeats(array);
+        var copy = new Copy();
+        EdgeBatch.readBatch(array, offset, length, copy);
+        return copy.output.toByteArray();
     }
 
-    @Override
-    public void addEdges(long version, byte[] array, int offset, int length) {
-        entry.version = version;
+    private void indexEntries(long version, byte[] array, int offset, int length) {
         for (var reader = new ByteReader(array, offset, length); reader.hasRemaining(); ) {
-            int start = reader.getPosition();
+            offsets.add(reader.getPosition());
             entry.parseRecord(reader);
             entry.updateSortKey(context.partitioner);
-            if (entryCount++ % ENTRIES_PER_CLOCK_READ == 0) {
-                hasTimedOut = context.loop.getNanoTime() - startNanos > TIMEOUT_NANOS;
+            sortKeys.add(entry.sortKey);
+            versions.add(version);
+        }
+    }
+
+    private void findRepeats(byte[] array) {
+        long[] keys = sortKeys.toLongArray();
+        var ordinals = new int[keys.length];
+        Arrays.setAll(ordinals, index -> index);
+        LongArrays.radixSortIndirect(ordinals, keys, /* stable= */ false);
+        Arrays.setAll(keys, index -> sortKeys.getLong(ordinals[index]));
+        long[] candidateRuns = lookup.findCandidateRuns(keys);
+        for (int index = 0; index < ordinals.length; index++) {
+            if (index % ENTRIES_PER_CLOCK_READ == 0 && context.loop.getNanoTime() - startNanos > TIMEOUT_NANOS) {
+                return;
             }
-            if (hasTimedOut || !lookup.isRepeat(entry)) {
-                output.addEdges(version, array, start, reader.getPosition() - start);
+            if (candidateRuns[index] != 0) {
+                int ordinal = ordinals[index];
+                int offset = offsets.getInt(ordinal);
+                entry.parseRecord(new ByteReader(array, offset, array.length - offset));
+                entry.sortKey = keys[index];
+                entry.version = versions.getLong(ordinal);
+                repeatOrdinals.set(ordinal, lookup.isRepeat(entry, candidateRuns[index]));
             }
         }
     }
 
-    @Override
-    public void markRemoval(long version) {
-        output.markRemoval(version);
-    }
+    private final class Copy implements EdgeBatch.Visitor {
+        final EdgeBatch.Writer output = new EdgeBatch.Writer();
+        private int ordinal;
 
-    @Override
-    public void markPeriod(long version) {
-        output.markPeriod(version);
+        @Override
+        public void addEdges(long version, byte[] array, int offset, int length) {
+            for (var reader = new ByteReader(array, offset, length); reader.hasRemaining(); ) {
+                int start = reader.getPosition();
+                entry.parseRecord(reader);
+                if (!repeatOrdinals.get(ordinal++)) {
+                    output.addEdges(version, array, start, reader.getPosition() - start);
+                }
+            }
+        }
+
+        @Override
+        public void markRemoval(long version) {
+            output.markRemoval(version);
+        }
+
+        @Override
+        public void markPeriod(long version) {
+            output.markPeriod(version);
+        }
     }
 }

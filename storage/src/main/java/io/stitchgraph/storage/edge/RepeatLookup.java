@@ -21,14 +21,24 @@ final class RepeatLookup {
         cursors = new RunCursor[largestFirst.length];
     }
 
-    /** Without filters in memory, only the largest run is worth a block read. */
-    boolean isRepeat(EdgeView entry) {
-        for (int index = 0; index < cursors.length; index++) {
-            if (largestFirst[index].mayContainEdge(entry.sortKey, /* unfilteredResult= */ index == 0)) {
-                RunCursor cursor = openCursor(index);
-                if (cursor.findEdge(entry) && hasVersions(cursor, entry)) {
-                    return true;
-                }
+    /**
+     * Returns, for each of the ascending sortKeys, a bit for each of the 64 largest runs whose filter accepts it. Without
+     * filters in memory, only the largest run is worth a block read.
+     */
+    long[] findCandidateRuns(long[] sortKeys) {
+        var runBits = new long[sortKeys.length];
+        for (int index = 0; index < Math.min(cursors.length, Long.SIZE); index++) {
+            largestFirst[index].flagEdges(sortKeys, runBits, 1L << index, /* flagsUnfiltered= */ index == 0);
+        }
+        return runBits;
+    }
+
+    /** @param candidateRuns from {@link #findCandidateRuns} */
+    boolean isRepeat(EdgeView entry, long candidateRuns) {
+        for (long runBits = candidateRuns; runBits != 0; runBits &= runBits - 1) {
+            RunCursor cursor = openCursor(Long.numberOfTrailingZeros(runBits));
+            if (cursor.findEdge(entry) && hasVersions(cursor, entry)) {
+                return true;
             }
         }
         return false;

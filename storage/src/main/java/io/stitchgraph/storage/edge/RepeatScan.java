@@ -48,7 +48,7 @@ final class RepeatScan {
                 hasReachedEnd = true;
                 return false;
             }
-            if (lookup.isRepeat(edge)) {
+            if (lookup.isRepeat(edge, lookup.findCandidateRuns(new long[] {edge.sortKey})[0])) {
                 repeatIndexes.set(edgeCount);
                 repeatCount++;
             }
