@@ -31,6 +31,13 @@ No rule among a majority can fix the first, because the disks equal those of an 
   It could then have continued from archived entries. The archives are now deleted, so it takes a checkpoint.
 - The first plan compared the stores of bans at a common version. They keep only each key's last request, so they are compared only at equal positions.
 
+## Checks
+
+- Five servers of each of the three releases were killed during imports, with one replica behind and a server being added. With 6 to 8 million edges, `cluster start` of 0.6.0
+  took 14 to 16 s on a heavily loaded machine, and every audit agreed. Larger graphs were not measured.
+- As an experiment, 150 seeds of the simulation had their stamps deleted right after their faults. None found a difference between intact replicas. Two stopped at a damaged
+  checkpoint, as they should. In two others the experiment itself had left a removed server running with its stamp.
+
 ## Cost
 
 The check at every start is gone. If all disks of a 0.6.0 cluster are rolled back together with their markers, and a directory from before the rollback

@@ -89,7 +89,7 @@ final class StartCommand implements Callable<Integer> {
                 urls.size() == 1 ? "1 server is" : urls.size() + " servers are",
                 urls.getFirst(),
                 cluster.getManifestFile());
-        warnAboutRedundancy(spec, urls.size());
+        warnAboutRedundancy(spec, urls.size() + migration.excludedIds.size());
         return 0;
     }
 
