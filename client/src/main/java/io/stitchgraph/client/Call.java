@@ -481,7 +481,7 @@ final class Call<T> {
     private synchronized void releaseWindow(boolean isTimeout) {
         if (heldWindow != null) {
             if (isTimeout) {
-                heldWindow.recordTimeout();
+                heldWindow.recordTimeout(sentCount > 0, System.nanoTime());
             }
             heldWindow.release();
             heldWindow = null;

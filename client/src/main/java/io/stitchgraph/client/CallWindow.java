@@ -7,10 +7,16 @@ import org.jspecify.annotations.Nullable;
  * Limits the checks in flight to a server that refuses some with a 429. Even a refusal costs that server some work, so
  * a large excess, such as that of callers who retry at once, must fail here. Each refusal shrinks the window by 1, and
  * each success grows it by a fraction of that. So the refusals settle at that fraction of the successes, and the server
- * stays busy. Only a refusal starts the limit, so a stall is never throttled. Thread-safe.
+ * stays busy. A timeout shrinks it too, but starts no limit if the call was sent, so a stall is never throttled. Thread-safe.
  */
 final class CallWindow {
-    private static final double GROWTH_PER_SUCCESS = 0.5;
+    private static final double GROWTH_PER_SUCCESS = 0.1;
+
+    /** After this long without a refusal or a timeout, the window doubles in each round trip. */
+    private static final long CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** With this many calls in flight, one that expires unsent shows that the client itself is saturated. */
+    private static final int MIN_BACKLOG_COUNT = 1024;
 
     /** This many refusals in a row hold back no call. */
     private static final int TOLERATED_REFUSAL_COUNT = 32;
@@ -28,6 +34,7 @@ final class CallWindow {
     private double size;
     private long refusalNanos;
     private long successNanos;
+    private long congestionNanos;
     private @Nullable StitchgraphException refusal;
 
     /** @param slowerWindow while it is full, this one refuses too. Its own faster calls would otherwise take all capacity. */
@@ -64,19 +71,25 @@ final class CallWindow {
 
     synchronized void recordSuccess(long nowNanos) {
         successNanos = nowNanos;
-        size += GROWTH_PER_SUCCESS;
+        size += nowNanos - congestionNanos < CONGESTION_NANOS ? GROWTH_PER_SUCCESS : 1;
     }
 
     /** The flood before the first refusal makes the window far too large, and most of its calls expire unsent. */
-    synchronized void recordTimeout() {
-        size = Math.max(MIN_SIZE, size - 1);
+    synchronized void recordTimeout(boolean isSent, long nowNanos) {
+        if (!isSent && inFlightCount >= MIN_BACKLOG_COUNT) {
+            recordRefusal("they expire before the client can send them", nowNanos);
+        } else {
+            size = Math.max(MIN_SIZE, size - 1);
+            congestionNanos = nowNanos;
+        }
     }
 
     synchronized void recordRefusal(String detail, long nowNanos) {
         double maxSize = inFlightCount + TOLERATED_REFUSAL_COUNT;
         size = Math.max(MIN_SIZE, (isLimited(nowNanos) ? Math.min(size, maxSize) : maxSize) - 1);
         refusal = StitchgraphException.createSharedRefusal(
-                "not sent, because the server has just refused other calls: " + detail);
+                "not sent, because other calls to this server have just failed: " + detail);
         refusalNanos = nowNanos;
+        congestionNanos = nowNanos;
     }
 }

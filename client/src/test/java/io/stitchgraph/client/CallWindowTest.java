@@ -19,7 +19,7 @@ class CallWindowTest {
 
     private void expireCalls(int count) {
         for (int index = 0; index < count; index++) {
-            window.recordTimeout();
+            window.recordTimeout(/* isSent= */ true, 0);
             window.release();
         }
     }
@@ -28,6 +28,28 @@ class CallWindowTest {
     void limitsNothingAfterTimeoutsAlone() {
         expireCalls(acquireSlots(1000, 0));
         assertThat(acquireSlots(1000, 0)).isEqualTo(1000);
+    }
+
+    @Test
+    void limitsFloodThatExpiresUnsent() {
+        int count = acquireSlots(10_000, 0);
+        for (int index = 0; index < count; index++) {
+            window.recordTimeout(/* isSent= */ false, 0);
+            window.release();
+        }
+        assertThat(acquireSlots(1000, 0)).isLessThan(50);
+    }
+
+    @Test
+    void doublesOnceRefusalsHaveEnded() {
+        window.recordRefusal("busy", 0);
+        long nowNanos = TimeUnit.MILLISECONDS.toNanos(100);
+        int count = acquireSlots(1000, nowNanos);
+        for (int index = 0; index < count; index++) {
+            window.recordSuccess(nowNanos);
+            window.release();
+        }
+        assertThat(acquireSlots(1000, nowNanos)).isEqualTo(2 * count);
     }
 
     @Test
