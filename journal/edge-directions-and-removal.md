@@ -100,6 +100,9 @@ That profile hid the filters' cache misses, one after another for each run. With
 | The first again, in a later run | 7.6 to 8.7 | 20 to 22 |
 | Sorted, and each filter's words located first and then loaded without a branch (chosen) | 6.0 to 6.7 | 20 to 22 |
 
+The first version searched every entry, whereas a flush had given up below one repeat in 32. A stream of only new edges, whose filters did not fit the memory, then paid a block
+read for each entry, and the search took 44% of the server's samples. The store now tracks the share of repeats across batches, and searches every 17th entry below that limit.
+
 A bare `pread` of a block took 1.7 µs on that host. A cache of recent repeats would help skewed traffic. It was not built: an exact one needs about 128 B for each entry, and a
 fingerprint that a client could make collide would lose an edge.
 

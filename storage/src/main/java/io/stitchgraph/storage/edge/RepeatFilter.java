@@ -23,11 +23,13 @@ final class RepeatFilter {
     private final long startNanos;
     private final EdgeView entry = new EdgeView();
 
-    // These are indexed by an entry's ordinal in the batch.
+    // These are indexed by an entry's ordinal among those that are searched.
     private final LongArrayList sortKeys = new LongArrayList();
     private final LongArrayList versions = new LongArrayList();
     private final IntArrayList offsets = new IntArrayList();
-    private final BitSet repeatOrdinals = new BitSet();
+
+    /** The offsets of the repeats, from the start of the batch. */
+    private final BitSet repeatOffsets = new BitSet();
 
     /** Called on the event loop. */
     RepeatFilter(StoreContext context, RepeatLookup lookup) {
@@ -38,23 +40,31 @@ final class RepeatFilter {
 
     byte[] filterBatch(byte[] array, int offset, int length) {
         EdgeBatch.readBatch(array, offset, length, this::indexEntries);
-        findRepeats(array);
-        var copy = new Copy();
+        int searchedCount = findRepeats(array, offset);
+        context.repeatRate.recordSearch(searchedCount, repeatOffsets.cardinality());
+        if (repeatOffsets.isEmpty()) {
+            return Arrays.copyOfRange(array, offset, offset + length);
+        }
+        var copy = new Copy(offset);
         EdgeBatch.readBatch(array, offset, length, copy);
         return copy.output.toByteArray();
     }
 
     private void indexEntries(long version, byte[] array, int offset, int length) {
         for (var reader = new ByteReader(array, offset, length); reader.hasRemaining(); ) {
-            offsets.add(reader.getPosition());
+            int start = reader.getPosition();
             entry.parseRecord(reader);
-            entry.updateSortKey(context.partitioner);
-            sortKeys.add(entry.sortKey);
-            versions.add(version);
+            if (context.repeatRate.selectEntry()) {
+                entry.updateSortKey(context.partitioner);
+                offsets.add(start);
+                sortKeys.add(entry.sortKey);
+                versions.add(version);
+            }
         }
     }
 
-    private void findRepeats(byte[] array) {
+    /** Returns the number of entries that it has searched. */
+    private int findRepeats(byte[] array, int batchOffset) {
         long[] keys = sortKeys.toLongArray();
         var ordinals = new int[keys.length];
         Arrays.setAll(ordinals, index -> index);
@@ -63,7 +73,7 @@ final class RepeatFilter {
         long[] candidateRuns = lookup.findCandidateRuns(keys);
         for (int index = 0; index < ordinals.length; index++) {
             if (index % ENTRIES_PER_CLOCK_READ == 0 && context.loop.getNanoTime() - startNanos > TIMEOUT_NANOS) {
-                return;
+                return index;
             }
             if (candidateRuns[index] != 0) {
                 int ordinal = ordinals[index];
@@ -71,21 +81,26 @@ final class RepeatFilter {
                 entry.parseRecord(new ByteReader(array, offset, array.length - offset));
                 entry.sortKey = keys[index];
                 entry.version = versions.getLong(ordinal);
-                repeatOrdinals.set(ordinal, lookup.isRepeat(entry, candidateRuns[index]));
+                repeatOffsets.set(offset - batchOffset, lookup.isRepeat(entry, candidateRuns[index]));
             }
         }
+        return ordinals.length;
     }
 
     private final class Copy implements EdgeBatch.Visitor {
         final EdgeBatch.Writer output = new EdgeBatch.Writer();
-        private int ordinal;
+        private final int batchOffset;
+
+        Copy(int batchOffset) {
+            this.batchOffset = batchOffset;
+        }
 
         @Override
         public void addEdges(long version, byte[] array, int offset, int length) {
             for (var reader = new ByteReader(array, offset, length); reader.hasRemaining(); ) {
                 int start = reader.getPosition();
                 entry.parseRecord(reader);
-                if (!repeatOrdinals.get(ordinal++)) {
+                if (!repeatOffsets.get(start - batchOffset)) {
                     output.addEdges(version, array, start, reader.getPosition() - start);
                 }
             }

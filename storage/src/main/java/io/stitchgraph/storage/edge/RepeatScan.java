@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RepeatScan {
     private static final int STEP_EDGE_COUNT = 4096;
-    /** The scan ends below one repeat in this many edges, where the filters' false positives cost more than it saves. */
-    private static final int MAX_EDGES_PER_REPEAT = 32;
 
     private final List<Chunk> chunks;
     private final Partitioner partitioner;
@@ -53,6 +51,6 @@ final class RepeatScan {
                 repeatCount++;
             }
         }
-        return (long) repeatCount * MAX_EDGES_PER_REPEAT >= edgeCount;
+        return (long) repeatCount * RepeatRate.MAX_ENTRIES_PER_REPEAT >= edgeCount;
     }
 }

@@ -25,6 +25,7 @@ final class StoreContext {
     final CacheBudget cacheBudget;
     final MergeRule mergeRule;
     final MergePolicy mergePolicy;
+    final RepeatRate repeatRate = new RepeatRate();
     final Executor readWorker;
     /** Searches repeats, which must not wait for reads. */
     final Executor repeatWorker;

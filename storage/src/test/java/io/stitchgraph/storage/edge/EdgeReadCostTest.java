@@ -82,14 +82,30 @@ class EdgeReadCostTest {
         assertThat(fixture.restoreCheckpoint("checkpoint")).isNull();
         loadFilters();
 
-        byte[] newEdges = createBatch(8, hubEdges.subList(5 * EDGE_COUNT, 6 * EDGE_COUNT));
-        assertThat(countReads(() -> assertThat(fixture.dropRepeats(newEdges)).isEqualTo(newEdges)))
-                .isLessThan(2 * EDGE_COUNT * 12 / 1000);
         byte[] repeats = createBatch(8, hubEdges.subList(0, 100));
         assertThat(countReads(() -> assertThat(fixture.dropRepeats(repeats)).isEmpty()))
                 .isBetween(100L, 202L);
         byte[] earlierWrites = createBatch(6, hubEdges.subList(0, 100));
         assertThat(fixture.dropRepeats(earlierWrites)).isEqualTo(earlierWrites);
+        byte[] newEdges = createBatch(8, hubEdges.subList(5 * EDGE_COUNT, 6 * EDGE_COUNT));
+        assertThat(countReads(() -> assertThat(fixture.dropRepeats(newEdges)).isEqualTo(newEdges)))
+                .isLessThan(2 * EDGE_COUNT * 12 / 1000);
+    }
+
+    /** Without filters, each entry that is searched costs a block read. */
+    @Test
+    void searchesOnlySampleWhileRepeatsAreRare() {
+        fixture.cacheBudget.setSpareBytes(0);
+        fixture.addBatch(createBatch(1, createStar("hub", 0, 10 * EDGE_COUNT)));
+        fixture.writeCheckpoint("checkpoint");
+        fixture.dropRepeats(createBatch(2, createStar("other", 0, 1000)));
+
+        assertThat(countReads(() -> fixture.dropRepeats(createBatch(2, createStar("other", 1000, 500)))))
+                .isBetween(1L, 1000L / 16);
+
+        fixture.dropRepeats(createBatch(2, createStar("hub", 0, 500)));
+        assertThat(fixture.dropRepeats(createBatch(2, createStar("hub", 500, 500))))
+                .isEmpty();
     }
 
     @Test
