@@ -300,6 +300,31 @@ class ShippingTest {
                 .isEqualTo(sources);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAnEdgeWithEitherNodeOnASuspendedShard(boolean isTargetSuspended) {
+        int survivorId = script.getFollowerIds(DESTINATION).getFirst();
+        script.getServer(survivorId).crash();
+        writeEdges(List.of(createEdge("lost", DESTINATION)));
+        script.runFor(Duration.ofSeconds(1));
+        List<Integer> lostIds =
+                destinationIds.stream().filter(id -> id != survivorId).toList();
+        wipeServers(script, lostIds);
+        startAndForce(script, destinationIds, lostIds.getFirst());
+        String healthyKey = script.findKey("account", THIRD);
+        String suspendedKey = script.findKey("card", DESTINATION);
+        TextEdge healthyEdge = createEdge("device", THIRD);
+        TextEdge refusedEdge = isTargetSuspended
+                ? new TextEdge(healthyKey, suspendedKey, "link")
+                : new TextEdge(suspendedKey, healthyKey, "link");
+
+        Call<Components> write = script.client.waitForCall(sendEdges(List.of(healthyEdge, refusedEdge)));
+
+        assertThat(write.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(write.describeFailure()).contains("shard 1 lost acknowledged writes");
+        writeEdges(List.of(healthyEdge));
+    }
+
     /** Returns the sources of more edges than one slice has, and of one that the origin commits but cannot report. */
     private Set<String> writeOutboxAndUnassignedEntry() {
         List<TextEdge> edges = new ArrayList<>();

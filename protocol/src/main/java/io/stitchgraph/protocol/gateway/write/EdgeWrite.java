@@ -141,7 +141,7 @@ final class EdgeWrite extends Request<Components> {
     private void appendEdges() {
         timer.startStep(TimedStep.COMMIT);
         Resolution facts = Objects.requireNonNull(resolution);
-        int defaultShardId = appends.getSelector().findDefaultShard(keys, edges.size());
+        int defaultShardId = appends.getSelector().findDefaultShard(keys);
         int shardId = appends.getSelector().selectShard(defaultShardId);
         for (int start = 0; start < roundEdges.size(); start += MAX_PAYMENT_EDGES) {
             int[] edgeIndexes = Arrays.copyOfRange(

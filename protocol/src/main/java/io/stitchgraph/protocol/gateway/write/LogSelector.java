@@ -36,21 +36,22 @@ final class LogSelector {
     }
 
     /**
-     * Returns the shard of the first source, unless another source's is suspended. Its store can take no edge, so it must
-     * refuse the write.
+     * Returns the shard of the first source, unless the shard of any source or target is suspended. That shard could never
+     * list the edge, so it must refuse the write.
      */
-    int findDefaultShard(WriteKeys keys, int edgeCount) {
-        int searchCount = context.view().hasSuspendedGroup(context.getNanoTime()) ? edgeCount : 0;
-        for (int edge = 0; edge < searchCount; edge++) {
-            if (isSuspended(getSourceShard(keys, edge))) {
-                return getSourceShard(keys, edge);
+    int findDefaultShard(WriteKeys keys) {
+        if (context.view().hasSuspendedGroup(context.getNanoTime())) {
+            for (int key = 0; keys.isEndpoint(key); key++) {
+                if (isSuspended(getShard(keys, key))) {
+                    return getShard(keys, key);
+                }
             }
         }
-        return getSourceShard(keys, 0);
+        return getShard(keys, keys.getSource(0));
     }
 
-    private int getSourceShard(WriteKeys keys, int edge) {
-        return context.partitioner().getShard(keys.getHash(keys.getSource(edge)));
+    private int getShard(WriteKeys keys, int key) {
+        return context.partitioner().getShard(keys.getHash(key));
     }
 
     private boolean isSuspended(int shardId) {
