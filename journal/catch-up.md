@@ -21,3 +21,19 @@ The same replica is now ready within 2 s. `CatchUpTest` has that case.
 
 A replica still cannot catch up on more than 2 MiB in a round trip, which is also the limit of its log. Two replicas that fetch
 from one peer share its allowance. The root's backlog keeps the fixed size: a replica that falls out of it turns to a peer.
+
+## A limit that follows the follower
+
+With [shipping](local-log.md), a new edge is in a log three times, so the load of `CatchUpTest` grew from about 8 to 16 MB/s. A leader
+with a lagging follower appended at most 10 MB/s, and so refused writes that 0.5.0 had accepted.
+
+| Option | Writes until the server is ready | Refused |
+| --- | --- | --- |
+| 10 MB/s | 1,021 | 49 |
+| 20 MB/s | Not ready after 1,300 | 0 |
+| **Three quarters of the follower's rate, at least 10 MB/s, with the pacing corrected** | 655 | 0 |
+
+A higher constant also gives up convergence for every follower between the two rates. So each response now has the bytes that
+the follower has applied, which earn the leader credit. The pacing of archived entries had counted from each response instead of its
+request, so it waited for the pace *and* the round trip. By calculation that allowed 20 MB/s at 80 ms instead of 32 MiB/s. The two changes were measured only
+together, in the simulation. While a follower downloads a checkpoint it applies nothing, so the limit is still 10 MB/s then.

@@ -22,6 +22,11 @@ public final class CheckingStateMachine implements StateMachine {
     public int checkpointCount;
     public boolean isApplyingPaused;
 
+    /** The entry after this many others contradicts the state, in every replay. */
+    public long rejectedEntryCount = -1;
+
+    public int rejectionCount;
+
     private final int serverId;
     private final GroupHistory history;
     private final EventLoop loop;
@@ -71,6 +76,11 @@ public final class CheckingStateMachine implements StateMachine {
     @Override
     public void applyEntry(long index, long term, byte[] entry) {
         checkCall(isUsable && index > lastIndex, "applyEntry");
+        if (entryCount == rejectedEntryCount) {
+            rejectionCount++;
+            replica.rebuildFromPeers("injected mismatch");
+            return;
+        }
         digest = (digest * 31 + term) * 31 + Arrays.hashCode(entry);
         lastIndex = index;
         entryCount++;

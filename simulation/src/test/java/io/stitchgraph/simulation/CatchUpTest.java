@@ -48,15 +48,16 @@ class CatchUpTest {
                 cluster.getNetwork().setLinkDelay(serverId, emptyId, LINK_DELAY);
             }
         }
-        IntStream.range(0, 300).forEach(_ -> sendNodes(gatewayId));
+        IntStream.range(0, 300).forEach(_ -> sendWrite(gatewayId));
 
         cluster.startServer(emptyId);
-        Call<Long> lastWrite;
+        Call<Components> lastWrite;
         do {
-            lastWrite = sendNodes(gatewayId);
+            lastWrite = sendWrite(gatewayId);
             assertThat(writeCount).as(cluster::describeServers).isLessThan(1300);
         } while (!cluster.findStatus(emptyId).orElseThrow().ready());
         assertThat(client.waitForCall(lastWrite).isSuccessful()).isTrue();
+        client.waitForAllCalls();
         assertThat(client.countCalls()).containsOnlyKeys("OK");
     }
 
@@ -114,22 +115,6 @@ class CatchUpTest {
                 .mapToObj(index -> new TextEdge(prefix + index + "a", prefix + index + "b", "link"))
                 .toList();
         Call<Components> write = client.writeEdges(gatewayId, edges, List.of(), RecordingClient.DEFAULT_TIMEOUT_MILLIS);
-        cluster.getScheduler().runFor(WRITE_INTERVAL);
-        return write;
-    }
-
-    /** Has as many new keys as {@link #sendWrite}. Its log is half as large, and so stays below the rate of a lagging group. */
-    private Call<Long> sendNodes(int gatewayId) {
-        String prefix = KEY_PREFIX + writeCount++ + "-";
-        List<byte[]> keys = IntStream.range(0, 2 * EDGES_PER_WRITE)
-                .mapToObj(index -> Keys.encodeKey(prefix + index))
-                .toList();
-        long timeoutMillis = RecordingClient.DEFAULT_TIMEOUT_MILLIS;
-        Call<Long> write = client.sendCall(
-                "writeNodes",
-                gatewayId,
-                timeoutMillis,
-                (service, callback) -> service.writeNodes(keys, timeoutMillis, callback));
         cluster.getScheduler().runFor(WRITE_INTERVAL);
         return write;
     }

@@ -417,7 +417,7 @@ public final class ShardReplica implements StateMachine {
     public void applyEntry(long index, long term, byte[] bytes) {
         ShardEntry entry = ShardEntry.decodeBytes(index, term, bytes);
         log.applyEntry(entry);
-        if (leadership != null && leadership.leader().getTerm() != term) {
+        if (leadership != null && (leadership.leader().getTerm() != term || !log.isRestored())) {
             stopLeading();
         } else if (leadership != null) {
             leadership.leader().handleCommitted(entry);

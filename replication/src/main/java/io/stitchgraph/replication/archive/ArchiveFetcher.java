@@ -160,7 +160,7 @@ public final class ArchiveFetcher {
             isDecompressing = false;
             if (answered.equals(request)) {
                 request = null;
-                ranges.forEach(range -> pacer.addBytes(range.byteCount()));
+                ranges.forEach(range -> pacer.addBytes(range.byteCount(), answered.startNanos()));
                 queues.put(senderId, new ArrayDeque<>(ranges));
                 exhaustedIds.add(senderId);
             }

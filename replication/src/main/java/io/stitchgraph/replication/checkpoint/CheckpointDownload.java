@@ -234,7 +234,9 @@ final class CheckpointDownload {
                 nextPermit = checkpoints.chunkLimiter.createPermit(context::scheduleStep);
                 var request = new ChunkRequest(
                         manifest.transferId(), manifest.checkpoint().name(), nextFileIndex, nextOffset);
-                pacer.addBytes(manifest.files().get(nextFileIndex).checksums().getChunkLength(nextOffset));
+                pacer.addBytes(
+                        manifest.files().get(nextFileIndex).checksums().getChunkLength(nextOffset),
+                        context.getNanoTime());
                 nextOffset += FileChecksums.CHUNK_BYTES;
                 lastSendNanos = context.getNanoTime();
                 progressNanos = requestTimes.isEmpty() ? lastSendNanos : progressNanos;

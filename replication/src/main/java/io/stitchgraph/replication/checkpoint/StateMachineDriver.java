@@ -88,7 +88,9 @@ public final class StateMachineDriver {
     /** Whether {@link #rebuildFromPeers} has been called since the last successful restore. */
     private boolean isStateRejected;
 
+    private boolean isApplyingEntry;
     private long appliedIndex;
+    private long appliedBytes;
     private long checkpointStartNanos;
 
     /** The share of the configured interval after which the next checkpoint is due. */
@@ -170,6 +172,11 @@ public final class StateMachineDriver {
         return appliedIndex;
     }
 
+    /** Returns the size of all entries that have been applied since this replica started. */
+    public long getAppliedBytes() {
+        return appliedBytes;
+    }
+
     public Recovery findRecoverySinceLastPayload(int term) {
         return Recovery.findBetween(lastPayloadTerm, term);
     }
@@ -182,14 +189,14 @@ public final class StateMachineDriver {
 
     /**
      * Stops leading and applying entries until a checkpoint has been restored. If the log still begins at the
-     * initial state, the state is rebuilt from the log.
+     * initial state, the state is rebuilt from the log, unless it has rejected an entry, which a replay would reach again.
      */
     public void reportFileDamage(String reason) {
         if (isRunning()) {
             damage = reason;
             scrubber.recordState(reason);
             LOGGER.warn("groupId={} has a damaged state: {}", log.getGroupId(), reason);
-            if (log.getCheckpoint().isInitial()) {
+            if (log.getCheckpoint().isInitial() && !(isStateRejected && isApplyingEntry)) {
                 restoreOwnCheckpoint();
             }
         }
@@ -278,9 +285,12 @@ public final class StateMachineDriver {
                 return;
             }
             Entry entry = log.getEntry(++appliedIndex);
+            appliedBytes += log.countBytes(appliedIndex - 1, appliedIndex);
             if (entry.payload() != null) {
                 lastPayloadTerm = entry.term();
+                isApplyingEntry = true;
                 machine.applyEntry(appliedIndex, entry.term(), entry.payload());
+                isApplyingEntry = false;
             }
         }
     }

@@ -31,6 +31,15 @@ final class Follower {
     long commitIndex;
     long appliedIndex;
     boolean hasSlowCheckpoints;
+
+    /** From the response to appliedBytesRequestId, or negative before the first response. */
+    long appliedBytes = -1;
+
+    long appliedBytesRequestId;
+
+    /** What the leader may append because of this follower's progress, see {@link LagThrottle}. */
+    long creditBytes;
+
     long sentCommitIndex;
     long sentNanos;
     long probeDelayNanos;

@@ -92,6 +92,7 @@ public final class LogReceiver {
                 index,
                 log.getPosition(log.getCommitIndex()),
                 driver.getAppliedIndex(),
+                driver.getAppliedBytes(),
                 context.backlogMonitor.hasSlowCheckpoints(),
                 verifier.isVerified(),
                 verifier.getToken());

@@ -231,6 +231,7 @@ public final class LogReplicator {
         follower.contactNanos = context.getNanoTime();
         follower.appliedIndex = Math.min(response.appliedIndex(), log.getLastIndex());
         follower.hasSlowCheckpoints = response.hasSlowCheckpoints();
+        throttle.addProgress(follower, response);
         LogPosition committed = response.committed();
         if (context.peers.updateToken(senderId, response.token())) {
             discardAcknowledgements();

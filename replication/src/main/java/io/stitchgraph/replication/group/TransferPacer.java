@@ -28,10 +28,10 @@ public final class TransferPacer {
         return nanos / NANOS_PER_BYTE;
     }
 
-    public void addBytes(long byteCount) {
+    /** The bytes count from requestNanos, when they were requested, so that a round trip does not lower the rate. */
+    public void addBytes(long byteCount, long requestNanos) {
         if (context.log.getMembership().hasMajority(context.peers::isCurrent)) {
-            long now = context.getNanoTime();
-            dueNanos = now + Math.max(dueNanos - now, -MAX_CREDIT_NANOS) + byteCount * NANOS_PER_BYTE;
+            dueNanos = requestNanos + Math.max(dueNanos - requestNanos, -MAX_CREDIT_NANOS) + byteCount * NANOS_PER_BYTE;
         }
     }
 

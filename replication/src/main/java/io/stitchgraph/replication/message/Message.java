@@ -38,6 +38,7 @@ public sealed interface Message {
      *
      * @param index if accepted, the last matching and durable index; otherwise the index to resume after
      * @param appliedIndex the last index that the state machine has applied, for {@code LagThrottle}
+     * @param appliedBytes the size of all entries that it has applied since its replica started
      * @param hasSlowCheckpoints see {@code BacklogMonitor}
      * @param isVerified whether the acceptance counts toward a commit
      * @param token the follower's token, see {@code DiskVerifier}
@@ -49,6 +50,7 @@ public sealed interface Message {
             long index,
             LogPosition committed,
             long appliedIndex,
+            long appliedBytes,
             boolean hasSlowCheckpoints,
             boolean isVerified,
             long token)

@@ -81,7 +81,8 @@ public final class MessageCodec {
                 body.writeVarint(response.term()).writeVarint(response.requestId());
                 body.writeBoolean(response.isAccepted()).writeVarint(response.index());
                 response.committed().encode(body);
-                body.writeVarint(response.appliedIndex()).writeBoolean(response.hasSlowCheckpoints());
+                body.writeVarint(response.appliedIndex()).writeVarint(response.appliedBytes());
+                body.writeBoolean(response.hasSlowCheckpoints());
                 yield body.writeBoolean(response.isVerified()).writeLong(response.token());
             }
             case VoteRequest request -> {
@@ -175,6 +176,7 @@ public final class MessageCodec {
                         LogPosition.readIndex(reader),
                         LogPosition.decode(reader),
                         LogPosition.readIndex(reader),
+                        reader.readVarint(),
                         reader.readBoolean(),
                         reader.readBoolean(),
                         reader.readLong());

@@ -367,6 +367,17 @@ class CheckpointTest {
     }
 
     @Test
+    void rebuildsFromPeerInsteadOfReplayingRejectedLog() {
+        cluster.startAll();
+        cluster.getMachine(2, 0).rejectedEntryCount = 4;
+        IntStream.range(0, 5).forEach(_ -> cluster.appendEntry(0, 8));
+        cluster.runForMillis(3000);
+        assertThat(cluster.getMachine(2, 0).rejectionCount).isEqualTo(1);
+        assertThat(cluster.getMachine(2, 0).peerRestoreCount).isEqualTo(1);
+        cluster.awaitConvergence();
+    }
+
+    @Test
     void recoversWhenOnlyDamagedReplicaHasNewestLog() {
         cluster.startAll().commitEntries(500, 100);
         cluster.setMessageFilter((_, _, _) -> false);

@@ -68,6 +68,20 @@ class BurstTest {
         assertThat(cluster.getHistory(0).getEntryCount()).isGreaterThan(400);
     }
 
+    /** The follower takes about 27 MB/s of the 65 MB/s that are offered. 10 MB/s would be 760 entries. */
+    @Test
+    void slowsDownOnlyToRateOfLaggingFollower() {
+        cluster.checkpointBytes = 8 << 20;
+        cluster.startAll();
+        cluster.simulation.getNetwork().setLinkDelay(4, 0, Duration.ofMillis(75));
+        cluster.startLoad(Duration.ofMillis(2), () -> cluster.appendEntry(0, 128 << 10));
+        cluster.runForMillis(10_000);
+        assertThat(cluster.getMachine(0, 0).lastIndex).isGreaterThan(1500);
+        assertThat(cluster.getMachine(0, 0).lastIndex - cluster.getMachine(4, 0).lastIndex)
+                .isLessThan(256);
+        assertThat(cluster.getMachine(4, 0).peerRestoreCount).isZero();
+    }
+
     @Test
     void spacesCheckpointsOfExtendedBacklog() {
         cluster.checkpointBytes = 64 << 10;

@@ -52,7 +52,7 @@ class DecoderFuzzTest {
     void decodesOrRejectsMutatedMessages() {
         List<Message> messages = List.of(
                 new AppendRequest(AppendKind.ENTRIES, 4, 77, POSITION, 999, ENTRIES),
-                new AppendResponse(4, 77, true, 1003, POSITION, 990, true, false, -5),
+                new AppendResponse(4, 77, true, 1003, POSITION, 990, 5000, true, false, -5),
                 new Message.ChainedRequest(
                         2, List.of(3, 4), new AppendRequest(AppendKind.ENTRIES, 4, 77, POSITION, 999, ENTRIES)),
                 new VoteRequest(VoteKind.TRANSFER_VOTE, 4, POSITION, -5),

@@ -260,7 +260,6 @@ public final class ShardLog {
         }
     }
 
-    /** The checkpoint may be a misplaced one, or the log may be from an abandoned history with the same terms. */
     private void applyStageRecord(StageRequest.ShardRecord record) {
         switch (record) {
             case StageRequest.AppendBackfill append -> backfill.applyRecord(append, edgeStore);
@@ -268,6 +267,7 @@ public final class ShardLog {
         }
     }
 
+    /** The checkpoint may be a misplaced one, or the log may be from an abandoned history with the same terms. */
     private void reportMismatch(String mismatch) {
         isRestored = false;
         onMismatch.accept("the shard's checkpoint does not match its log: " + mismatch);
