@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Shipper {
     private static final int MAX_SHIPMENT_BYTES = 1 << 20;
 
+    /** Every checkpoint encodes the whole outbox into one array, so a large heap must not raise its limit further. */
+    private static final long MAX_OUTBOX_BYTES = 256 << 20;
+
     /** A longer queue does not wait for the next round. */
     private static final int FULL_SHIPMENT_BYTES = 128 << 10;
 
@@ -169,10 +172,9 @@ final class Shipper {
     }
 
     private OutboxLimit computeLimit() {
-        return new OutboxLimit(
-                context.partitioner(),
-                context.platform().memory().getBudget().getOutboxBytes()
-                        / Math.max(1, context.view().getLocalShardIds().size()));
+        long shareBytes = context.platform().memory().getBudget().getOutboxBytes()
+                / Math.max(1, context.view().getLocalShardIds().size());
+        return new OutboxLimit(context.partitioner(), Math.min(shareBytes, MAX_OUTBOX_BYTES));
     }
 
     private void advanceRounds() {
