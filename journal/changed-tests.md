@@ -19,6 +19,26 @@ changes read every test, oracle and checker file that lost or changed lines from
 | Tests that assumed that versions count from 1 | They count from the cluster's [first version](version-gaps.md#a-new-cluster-begins-with-a-gap). The oracle expects no cause for that one gap. `MigrationTest` founds its foreign cluster alike, so that both have the same numbers, as in 0.3.0. |
 | Two expected failures that passed after that change | `skipsVersionsOfLostHistoryAfterClockHasGoneBack` moves both clocks an hour ahead, because a clock behind the first version is now detected. `servesNothingFromAbandonedDirectoryWithSameTerms` runs eight seeds. Both fail again. |
 
+### The independent check
+
+A model that wrote none of these changes ran the original of each changed script against fe1a68ea, and read the changes to the checkers. It did not
+judge the tests of restores and bans.
+
+| Test | The original | Verdict |
+| --- | --- | --- |
+| `CatchUpTest`, the empty server | Fails: 49 of 1,021 writes are refused | **A regression; fixed and restored.** Shipments had doubled the log's bytes under a fixed limit of 10 MB/s ([catch-up.md](catch-up.md#a-limit-that-follows-the-follower)). The case writes edges again, and now allows no refusal. It still waits for both leaders first, which only selects the server. |
+| `ComponentIdTest`, the clock that goes back | Passes, where it was expected to fail | **Lost a case; restored** as a passing test. The shifted clocks keep the remaining gap as an expected failure. |
+| `AbandonedUpgradeTest.servesNothingFromAbandonedDirectoryWithSameTerms` | Passed in 0.5.0, through the comparison at every start, which is deleted | **Weaker, and so is the product.** It is now an expected failure, and a row of `docs/limits.md` ([migration.md](migration.md#cost)). Eight seeds are stricter than one. The deleted cases of upgrades have counterparts in `MigrationTest`; the originals no longer compile. |
+| The history checker's rule 1 | Not run | **Looser in one window, as the local log requires:** for 2 s, an edge whose source's shard has no majority may be acknowledged if another shard has one. A client cannot see which shard logged it. It is stricter for repeats, and the final export must have every such edge. That branch had no test, and now has three: before the delay, after it, and a ban. |
+| `ForcedVerificationTest`, 4 s instead of 3 | Passes | As strict. The wait only prepares the state, the root needs up to 3.5 s by its constants, and the assertions fail without that state. On seeds 1 to 8, seven pass with either wait. With 4 s the other returns the full and correct ranking. |
+| `RelayTrafficTest` | Fails: 142,100 frames/s against 143,500 | The test was wrong: it failed for too *few* frames. The bound on the root's rate is unchanged and holds. The new check, of two frames for each further query, fails if the load does not rise. |
+| The scripts in which a shard lacks only labels | The two that were run fail with "lacks acknowledged writes" or "lost acknowledged writes" | The scripts were wrong, because their edge now adds a shipment to that shard's log. The shard is suspended either way. The replacements reach the old state, with the same assertions. |
+| `AvoidedServerTest`, the distant zone | Fails: the zone is avoided | It required the behavior that 0.6.0 changes, with an upgrade step. Its other half remains for evenly distant zones, and in `SpeedPolicyTest`. A declared distant zone must cause no election after the first moves. |
+| `PaymentMessagesTest` | Does not compile | Nine cases went with the search for repeats and the remote resolution. The two cases of probes have the same faults and assertions. |
+| `IdChecker` | | As strict without removals: a repeated id must now come from its *last* holder. A merge in which the smaller label survives fails 7 of 10 seeds. |
+| `EdgeWriteChecker` | | The same without removals, and stricter for payments. Not logging redundant edges fails 7 of 10 seeds, and spreading a payment over shards 9 of 10. |
+| `FaultScheduleTest` | | Stricter. Without clean stops, the seeds draw the same faults as before. |
+
 ## From 0.4.0 to 0.5.0
 
 | Test | Change | Verdict |

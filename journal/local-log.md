@@ -83,10 +83,10 @@ Payments show no difference that these runs can resolve. **Batches cost nearly t
 
 ## What went wrong
 
-- **A new edge is in a log three times:** as a write, and in two shipments. A group whose follower catches up is limited to 10 MB/s, so it takes half as many new edges then. At 20 MB/s, a follower with a round trip of 80 ms never caught up, so the limit stayed.
+- **A new edge is in a log three times:** as a write, and in two shipments. A group whose follower caught up was limited to 10 MB/s, so it took half as many new edges then. At 20 MB/s, a follower with a round trip of 80 ms never caught up, so the limit now [follows the follower](catch-up.md#a-limit-that-follows-the-follower).
 - **A refusal for a full outbox was first treated as an expiry.** A gateway that led the shard retried in the same loop iteration, forever.
 - **Any edge that names a key now adds to that shard's log.** So a shard on older disks more often lacks writes, where it used to lack only labels.
-- **More entries exposed a log with equal terms from an abandoned history,** which stopped its server. Such a replica now rebuilds from its peers, as it did if it had a checkpoint.
+- **More entries exposed a log with equal terms from an abandoned history,** which stopped its server. Such a replica now rebuilds from its peers, as it did if it had a checkpoint. At first it only replayed its own log instead, 572 times in 3 s. If every replica meets the contradiction, the shard stops and keeps its files (`ContradictoryLogTest`). A peer's checkpoint can replace the only copy of a write only if two histories have equal terms, which takes a [rollback of every server with its marker](migration.md#cost).
 - **A test of the largest writes had passed on one seed in eight.** A flush that was far larger than its store wrote thousands of tiny files. With the flush counted in the file size, those writes take at most 1.7 s instead of 18.
 
 ## Changed tests
@@ -96,6 +96,6 @@ Payments show no difference that these runs can resolve. **Batches cost nearly t
 | The history checker's rule 1 | An acknowledgement of edges needs the root and any shard, and no longer the shard of each new edge's source. That shard counts as read, so it has 2 s. Repeats have no exception any more. |
 | Three scripts in which a shard lacks only labels | A merge on another shard changes the labels, because an edge would add to the log |
 | `ForcedVerificationTest.listsLargestComponentsBesideSuspendedShard` | Waits 4 s instead of 3 for the root to drop deltas, which takes up to 3.5 s |
-| `CatchUpTest.emptyServerCatchesUpWhileNewNodesOutpaceSmallFetches` | Writes as many keys as nodes instead of edges, which keeps the log's rate, and now allows no refusal |
+| `CatchUpTest.emptyServerCatchesUpWhileNewNodesOutpaceSmallFetches` | Wrote nodes instead of edges for a while, which hid a regression. It is [restored](changed-tests.md#the-independent-check). |
 | `RelayTrafficTest` | Shows the rise of the load by two frames for each further query. The old ratio of 2 had a margin of 2%. |
 | `PaymentMessagesTest` | Keeps the two cases of probes, from a gateway without a shard. The others went with their code. |

@@ -211,6 +211,35 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsEdgeThatAnotherShardCanLogBeforeRefusalDelay() throws IOException {
+        addShardWithMajority();
+        addMajorityLoss();
+        nowMicros -= 2 * SECOND;
+        addEdge("a", "q", 5);
+        addExportOfEmptyShard();
+        assertThat(findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void reportsEdgeThatAnotherShardCanLogAfterRefusalDelay() throws IOException {
+        addShardWithMajority();
+        addMajorityLoss();
+        addEdge("a", "q", 5);
+        addExportOfEmptyShard();
+        assertThat(findViolatedRules()).containsExactly(Rule.REFUSAL);
+    }
+
+    @Test
+    void reportsBanBesideAnotherShardBeforeRefusalDelay() throws IOException {
+        addShardWithMajority();
+        addMajorityLoss();
+        nowMicros -= 2 * SECOND;
+        addBan(true, 5);
+        addExportOfEmptyShard();
+        assertThat(findViolatedRules()).containsExactly(Rule.DURABILITY);
+    }
+
+    @Test
     void reportsNewEdgeBeforeRefusalDelay() throws IOException {
         addMajorityLoss();
         nowMicros -= 2 * SECOND;
@@ -358,6 +387,26 @@ class HistoryCheckerTest {
                 {'operationId':'2','kind':'audit','state':'done','version':5,'edgeCount':6,'nodeCount':%d,
                  'componentCount':2,'largestComponentSize':5,'mismatchCount':%d}""".formatted(
                         nodeCount, mismatchCount));
+    }
+
+    /** Adds an empty shard that {@link #addMajorityLoss} does not affect. */
+    private void addShardWithMajority() {
+        addExchange(Request.createGet(Request.STATUS), 200, """
+                {'placementEpoch':1,'root':{'replicas':[0,3,4],'targetReplicas':[0,3,4]},
+                 'shards':[{'id':0,'replicas':[0,1,2],'targetReplicas':[0,1,2]},
+                           {'id':1,'replicas':[0,3,4],'targetReplicas':[0,3,4]}]}""");
+    }
+
+    /** The export follows the end of the fault. */
+    private void addExportOfEmptyShard() {
+        nowMicros += 5 * SECOND;
+        addExchange(
+                Request.createGet(Request.EXPORT)
+                        .withParameter("shard", 1)
+                        .withParameter("version", 5)
+                        .withPurpose(Purpose.FINAL_EXPORT),
+                200,
+                "{'end':true,'version':5,'edgeCount':0}\n");
     }
 
     private void addMajorityLoss() {

@@ -89,15 +89,24 @@ class ComponentIdTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class, value = "only the clock orders the gaps of two histories")
     void skipsVersionsOfLostHistoryAfterClockHasGoneBack() {
+        checkVersionsAfterClockHasGoneBack(Duration.ofHours(1));
+    }
+
+    @Test
+    void skipsVersionsOfLostHistoryAfterClockHasGoneBackBeforeFirstVersion() {
+        checkVersionsAfterClockHasGoneBack(Duration.ZERO);
+    }
+
+    private static void checkVersionsAfterClockHasGoneBack(Duration lostClockError) {
         var script = new ScriptedCluster(1, 3, 2);
         writeComponents(script, "kept");
         script.runFor(Duration.ofSeconds(2));
         script.getServer(2).crash();
         SimulatedDisk.Snapshot backup = script.getServer(2).getDisk().takeSnapshot();
-        forceBackup(script, backup, Duration.ofHours(1));
+        forceBackup(script, backup, lostClockError);
         long lostVersion = writeComponents(script, "lost").getLast().stamp().version();
 
-        forceBackup(script, backup, Duration.ZERO);
+        forceBackup(script, backup, lostClockError.minusHours(1));
 
         assertThat(writeComponents(script, "new").getFirst().stamp().version()).isGreaterThan(lostVersion);
     }
