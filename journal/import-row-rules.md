@@ -46,6 +46,19 @@ where `admin` among numbers is ordinary.
 Dates in file names no longer order ban lists. The 128 lines that parsed them could not order `12-31` and `01-01`, and a shell sorts
 the arguments of a wildcard, so only `--oldest-first` states an order.
 
+## What a second test found
+
+About 200 inputs in the shapes of real exporters, each compared with release 0.5.0 where it mattered, showed these gaps in the rules.
+
+| Input | Result | Rule |
+| --- | --- | --- |
+| A first row of PostgreSQL's `COPY` with a field like `"Big" Shop` | Only whitespace split it, so `12 Main` and `12 High` became the key `12`. | A quoting error under another delimiter outranks whitespace. |
+| `WAHR` and `FALSCH`, `ban` and `unban`, or a partition `banned=false` | Every node was banned. | These are ban states. |
+| `b.csv.part` or `a.csv.md5` beside the data | Truncated ids and checksums were banned. | They are no data. Among arguments they are refused, because a skipped argument could lose bans. |
+| A word above numbers, and another word after row 40 | The first word was skipped as a header. | The evidence for an inferred header must hold for every row. |
+| A truncated last key among keys of one length | It was stored, although release 0.5.0 reported it. | `TruncationRule`. The lengths of all rows are no sample, so the rule had no reason to go. |
+| Spark's `"TV 55\", black"` | It was a bad row, because it also splits without escapes. | A quote in an unquoted field makes that reading invalid. |
+
 ## The tokenizer
 
 Jackson's CSV parser was created once for each quoted row, because comments must be recognized before quotes. It also needed a reader

@@ -41,6 +41,7 @@ public final class ColumnRules {
         long trueCount;
         long falseCount;
         boolean hasOtherDigits;
+        boolean hasUnban;
 
         boolean hasOnly(Property property) {
             return valueCount > 0 && properties.contains(property);
@@ -67,6 +68,22 @@ public final class ColumnRules {
                 mapping.isBanList() && mapping.valueIndex() == ColumnMapping.NONE && options.bannedColumn == null;
         if (table.header() == null && options.hasHeader == null && !mapping.isBanList() && table.width() == 2) {
             statedNodeCount = NumberUtils.toLong(table.rows().getFirst().getField(0), -1);
+        }
+    }
+
+    /** A partitioned table has its column of ban states only in directory names, such as banned=false. */
+    public static void checkPartitions(String path, TableSample table, ColumnMapping mapping, InputOptions options)
+            throws InputException {
+        if (!mapping.isBanList() || mapping.valueIndex() != ColumnMapping.NONE || options.bannedColumn != null) {
+            return;
+        }
+        for (String segment : StringUtils.split(path, '/')) {
+            String value = StringUtils.substringAfter(segment, '=');
+            if (Boolean.FALSE.equals(FieldShapes.parseBanState(value))
+                    && (value.length() > 3 || ColumnNames.isBannedName(StringUtils.substringBefore(segment, '=')))) {
+                throw table.createError("the directory " + segment + " may say that its nodes are not banned; pass only"
+                        + " the directories of banned nodes, or --banned-column '' to ban these too");
+            }
         }
     }
 
@@ -110,7 +127,8 @@ public final class ColumnRules {
     }
 
     private static void countValue(Column column, String cell) {
-        Boolean state = FieldShapes.parseBoolean(cell);
+        Boolean state = FieldShapes.parseBanState(cell);
+        column.hasUnban |= Boolean.FALSE.equals(state) && cell.regionMatches(true, 0, "unb", 0, 3);
         column.valueCount++;
         column.trueCount += Boolean.TRUE.equals(state) ? 1 : 0;
         column.falseCount += Boolean.FALSE.equals(state) ? 1 : 0;
@@ -122,13 +140,14 @@ public final class ColumnRules {
         for (int index = 0; searchesStates && index < columns.size(); index++) {
             Column column = columns.get(index);
             long wordCount = column.valueCount - column.trueCount - column.falseCount;
-            if (!mapping.isKeyColumn(index)
-                    && column.falseCount > 0
+            boolean holdsStates = column.falseCount > 0
                     && !column.hasOtherDigits
-                    && wordCount <= Math.min(MAX_WORDS_AMONG_STATES, column.trueCount + column.falseCount)) {
-                throw table.createError(table.describeColumn(index) + " holds booleans, and may say which nodes are"
-                        + " banned; pass --banned-column " + (index + 1)
-                        + " if it does, and otherwise --banned-column ''");
+                    && wordCount <= Math.min(MAX_WORDS_AMONG_STATES, column.trueCount + column.falseCount);
+            if (!mapping.isKeyColumn(index) && (holdsStates || column.hasUnban)) {
+                throw table.createError(
+                        table.describeColumn(index) + " holds booleans or states, and may say which nodes are"
+                                + " banned; pass --banned-column " + (index + 1)
+                                + " if it does, and otherwise --banned-column ''");
             }
         }
         for (KeyColumn key : options.hasVerbatimKeys ? List.<KeyColumn>of() : mapping.keys()) {

@@ -26,6 +26,17 @@ public final class FieldShapes {
         };
     }
 
+    /** Also reads the booleans of translated spreadsheets, the flags of a data frame with gaps, and a ban's verbs. */
+    public static @Nullable Boolean parseBanState(String cell) {
+        return switch (cell.toLowerCase(Locale.ROOT)) {
+            case "wahr", "vrai", "verdadero", "verdadeiro", "vero", "waar", "ja", "oui", "1.0" -> true;
+            case "falsch", "faux", "falso", "onwaar", "nein", "non", "0.0" -> false;
+            case "ban", "banned", "block", "blocked" -> true;
+            case "unban", "unbanned", "unblock", "unblocked" -> false;
+            default -> parseBoolean(cell);
+        };
+    }
+
     public static boolean isDigit(char character) {
         return character >= '0' && character <= '9';
     }

@@ -7,6 +7,7 @@ import io.stitchgraph.importer.column.Row;
 import io.stitchgraph.importer.file.InputException;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class HeaderDetector {
     static final int MAX_TITLE_ROW_COUNT = 20;
 
+    /** The names that Spark, Athena, BigQuery, Snowflake and Excel give to a column without one. */
+    private static final Pattern GENERATED_NAME =
+            Pattern.compile("(_c|_col|\\$|Column ?|COLUMN)[0-9]{1,2}|f[0-9]{1,2}_");
+
     private final List<Row> rows;
     private final InputOptions options;
     private final List<String> requestedNames;
     private final List<Integer> requestedIndexes;
+    private boolean isHeaderInferred;
 
     /** rows are the first rows of the table, without comments. */
     HeaderDetector(List<Row> rows, InputOptions options) {
@@ -85,6 +91,11 @@ final class HeaderDetector {
         return header;
     }
 
+    /** Follows findHeader. Returns true if the only evidence for the header is that no key in the first rows is a word. */
+    boolean isHeaderInferred() {
+        return isHeaderInferred;
+    }
+
     /** Returns the first row that has enough fields to be the header or data. */
     Row getFirstRow() {
         return rows.stream()
@@ -133,7 +144,13 @@ final class HeaderDetector {
                     "--header would skip the data " + row.fields() + "; omit it, or pass --skip-lines "
                             + row.lineNumber() + " --no-header if the line is no data");
         }
-        if (options.hasHeader != null || !requestedNames.isEmpty() || hasNamesAboveIds(row)) {
+        if (options.hasHeader != null
+                || !requestedNames.isEmpty()
+                || row.fields().stream().allMatch(GENERATED_NAME.asMatchPredicate())) {
+            return true;
+        }
+        if (hasNamesAboveIds(row)) {
+            isHeaderInferred = true;
             return true;
         }
         List<String> keys = getKeys(row).toList();

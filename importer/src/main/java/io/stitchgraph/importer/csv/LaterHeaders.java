@@ -134,6 +134,7 @@ final class LaterHeaders {
         String id = cell.substring(0, idLength);
         return FieldShapes.isInteger(id)
                 || ColumnNames.isCompoundName(names.getFirst())
+                || (name.equals("node") && FieldShapes.isDigit(id.charAt(idLength - 1)))
                 || (name.length() > MAX_SHORT_NAME_LENGTH
                         && FieldShapes.isLiteral(id)
                         && Character.isLetterOrDigit(id.charAt(idLength - 1)));

@@ -51,6 +51,9 @@ final class RowReader {
     private long lineCount;
     private int usedLaterLineCount;
 
+    /** True if the last call of parseFields found a quote in an unquoted field, which RFC 4180 forbids. */
+    private boolean hasUnquotedQuote;
+
     RowReader(BufferedReader reader, char delimiter, long lineOffset, InputOptions options) {
         this.reader = reader;
         this.delimiter = delimiter;
@@ -123,7 +126,10 @@ final class RowReader {
         // Without an option, a row has backslash escapes if it is invalid otherwise. One line is tried before several.
         boolean detectsEscapes = options.hasBackslashEscapes == null;
         List<String> fields = parseFields(line, stated, false);
-        fields = fields == null && detectsEscapes ? parseFields(line, Escapes.IN_QUOTES, false) : fields;
+        if (detectsEscapes && (fields == null || (hasUnquotedQuote && line.contains("\\" + options.quote)))) {
+            List<String> escapedFields = parseFields(line, Escapes.IN_QUOTES, false);
+            fields = fields == null || (escapedFields != null && !hasUnquotedQuote) ? escapedFields : fields;
+        }
         if (fields != null || isMarked) {
             return fields != null ? fields : splitLine(line, delimiter);
         }
@@ -153,6 +159,7 @@ final class RowReader {
         boolean isOpen = false;
         boolean isClosed = false;
         usedLaterLineCount = 0;
+        hasUnquotedQuote = false;
         for (String line = firstLine; line != null; ) {
             boolean escapesLineEnd = false;
             for (int index = 0; index < line.length(); index++) {
@@ -184,6 +191,7 @@ final class RowReader {
                     field.setLength(0);
                     isOpen = true;
                 } else {
+                    hasUnquotedQuote |= character == quote;
                     field.append(character);
                 }
             }

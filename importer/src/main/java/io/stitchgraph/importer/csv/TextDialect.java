@@ -93,6 +93,12 @@ record TextDialect(
         if (candidates.size() > 1) {
             throw createAmbiguityError(text, first.delimiter, candidates.get(1).delimiter);
         }
+        // Whitespace has no quoting, so it would win where a stray quote hides the rows of the real delimiter.
+        for (TextDialect dialect : first.delimiter == RowReader.WHITESPACE ? dialects : List.<TextDialect>of()) {
+            if (dialect.quotingError != null && text.sample().contains(dialect.delimiter + options.quote)) {
+                return dialect;
+            }
+        }
         if (options.isBanList && (first.delimiter == '|' || first.delimiter == RowReader.WHITESPACE)) {
             // The keys in a list of one column may contain the delimiter, as "auth0|7" and "Main St" do.
             String prefix = Objects.requireNonNullElse(options.nodePrefix, "");

@@ -1,6 +1,7 @@
 package io.stitchgraph.importer.csv;
 
 import io.stitchgraph.importer.column.ColumnMapping;
+import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.column.FieldShapes;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.column.Row;
@@ -25,6 +26,7 @@ public final class TextTable implements Table {
     private final TextDialect dialect;
     private final TableSample sample;
     private final int fieldCount;
+    private final boolean isHeaderInferred;
 
     /** 0 if there is no header, or if it is in another file. */
     private final long headerLineNumber;
@@ -61,6 +63,7 @@ public final class TextTable implements Table {
             header = detector.findHeader(dialect.comments());
             headerLineNumber = header == null ? 0 : header.lineNumber();
         }
+        this.isHeaderInferred = detector.isHeaderInferred();
         List<Row> dataRows = rows.stream()
                 .filter(row -> row.lineNumber() > headerLineNumber)
                 .filter(row -> header == null || !row.fields().equals(header.fields()))
@@ -87,18 +90,22 @@ public final class TextTable implements Table {
     @Override
     public void checkMapping(ColumnMapping mapping) throws InputException {
         for (Row comment : dialect.comments()) {
-            if (!mapping.isBanList()
-                    && BIPARTITE_DECLARATION
-                            .matcher(String.join(" ", comment.fields()))
-                            .lookingAt()
-                    && mapping.keys().stream()
-                            .allMatch(key ->
-                                    key.prefix() == null && !sample.hasOnly(key.index(), FieldShapes::isTypedKey))) {
-                throw new InputException(
-                        comment.lineNumber(),
-                        "'% bip' states that the columns hold different kinds of ids, and without prefixes equal ids"
-                                + " would be one node; pass --source-prefix PREFIX --target-prefix PREFIX");
-            }
+            checkComment(comment, mapping);
+        }
+    }
+
+    private void checkComment(Row comment, ColumnMapping mapping) throws InputException {
+        if (!mapping.isBanList()
+                && BIPARTITE_DECLARATION
+                        .matcher(String.join(" ", comment.fields()))
+                        .lookingAt()
+                && mapping.keys().stream()
+                        .allMatch(
+                                key -> key.prefix() == null && !sample.hasOnly(key.index(), FieldShapes::isTypedKey))) {
+            throw new InputException(
+                    comment.lineNumber(),
+                    "'% bip' states that the columns hold different kinds of ids, and without prefixes equal ids"
+                            + " would be one node; pass --source-prefix PREFIX --target-prefix PREFIX");
         }
     }
 
@@ -114,26 +121,43 @@ public final class TextTable implements Table {
     public void readRows(RowMapper mapper) throws IOException {
         var rules = new TextRowRules(sample, mapper.getMapping(), dialect.delimiter(), fieldCount, options);
         var laterHeaders = new LaterHeaders(sample, mapper.getMapping(), options);
+        var truncation = new TruncationRule(mapper.getMapping(), fieldCount, options);
         var reader = new RowReader(text.reader(), dialect.delimiter(), text.lineOffset(), options);
         for (TextRow textRow = reader.readRow(); textRow != null; textRow = reader.readRow()) {
             Row row = textRow.row();
+            if (textRow.isMarked()) {
+                checkComment(row, mapper.getMapping());
+            }
             if (row.lineNumber() <= headerLineNumber
                     || isSkippedComment(textRow)
                     || laterHeaders.isRepeatedHeader(textRow)) {
                 continue;
             }
             String error = rules.findError(textRow);
-            if (error == null && text.reader().isCutAtBlockBoundary() && reader.isAtEnd()) {
-                error = "the input ends without a line end at a multiple of 4096 bytes; it may be truncated, and"
-                        + " otherwise add the line end";
+            if (error == null && text.reader().isLastLineUnterminated() && reader.isAtEnd()) {
+                error = truncation.findError(textRow, text.reader().isCutAtBlockBoundary());
             }
             if (error == null) {
+                checkInferredHeader(row, mapper.getMapping());
+                truncation.addRow(row);
                 mapper.acceptRow(row);
             } else {
                 mapper.rejectRow(row, error);
             }
         }
         laterHeaders.checkWordRows();
+    }
+
+    /** If a key is a word anywhere in the file, the words of the first row may be keys too. */
+    private void checkInferredHeader(Row row, ColumnMapping mapping) throws InputException {
+        for (KeyColumn key : isHeaderInferred ? mapping.keys() : List.<KeyColumn>of()) {
+            String cell = row.getField(key.index());
+            if (FieldShapes.isWord(cell) && !options.isMissing(cell)) {
+                throw sample.createError(
+                        "cannot tell whether " + sample.getNames() + " is a header or data, because line "
+                                + row.lineNumber() + " has the key '" + cell + "'; pass --header or --no-header");
+            }
+        }
     }
 
     /** Without an option, comments precede the header or the first row, and are no row such as "# 12 Elm St,5001". */

@@ -43,6 +43,10 @@ public final class InputFiles implements Closeable {
                 .filter(PartNames::isPart)
                 .map(PartNames::getDirectory)
                 .collect(Collectors.toSet());
+        Set<String> dataDirectories = arguments.stream()
+                .filter(argument -> !PartNames.isByproduct(argument))
+                .map(PartNames::getDirectory)
+                .collect(Collectors.toSet());
         for (String argument : arguments) {
             Path path = Path.of(argument);
             String directory = PartNames.getDirectory(argument);
@@ -56,6 +60,13 @@ public final class InputFiles implements Closeable {
             } else if (partDirectories.contains(directory)
                     && !PartNames.isData(argument, PartNames.getBaseName(argument))) {
                 skipFile(argument); // A wildcard has brought it along beside the parts.
+            } else if (dataDirectories.contains(directory)
+                    && PartNames.isByproduct(argument)
+                    && Files.isRegularFile(path)) {
+                throw new InputFailure(
+                        argument,
+                        "the name is that of an unfinished file, a backup or a checksum; omit it, pass"
+                                + " its directory to skip it, or pass it alone if it is data");
             } else if (Files.isDirectory(path)) {
                 addDirectory(path, markers);
             } else if (!Files.isRegularFile(path)) {

@@ -24,13 +24,18 @@ public final class PartNames {
     private static final Pattern METADATA = Pattern.compile("(.*/)?(_SUCCESS|_(started|committed)_(vacuum)?[0-9]+"
             + "|_(common_)?metadata|\\.[^/]*\\.crc|\\.DS_Store|\\._[^/]*|__MACOSX/.*)");
 
+    /** A path below a hidden name, apart from a partition such as _day=2, and a description of the other files. */
+    private static final Pattern NO_DATA = Pattern.compile("(?is)(.*/)?(\\.(?!\\.?/).+|_(?![^/]*=).*"
+            + "|[^/]*manifest(\\.json)?|(readme|license)(\\.\\w+)?|thumbs\\.db|desktop\\.ini)");
+
     /**
-     * A path below a hidden name, apart from a partition such as _day=2; a file that is unfinished, or an editor's copy;
-     * and a description of the other files.
+     * An unfinished transfer, an editor's copy, or a checksum. A suffix that could also name data counts only after an
+     * extension. The AWS CLI appends 8 hexadecimal digits in mixed case to an unfinished download.
      */
-    private static final Pattern NO_DATA = Pattern.compile("(?is)(.*/)?(\\.(?!\\.?/).+|_(?![^/]*=).*|~\\$[^/]*"
-            + "|[^/]*(\\.inprogress[^/]*|\\._COPYING_|\\.tmp|\\.crdownload|~|manifest(\\.json)?|\\.csv\\.metadata)"
-            + "|(readme|license)(\\.\\w+)?|thumbs\\.db|desktop\\.ini)");
+    private static final Pattern BYPRODUCT = Pattern.compile("(?is)~\\$.*|#.*#"
+            + "|.*(\\.inprogress.*|~|:Zone\\.Identifier|\\.(_COPYING_|tmp|crdownload|filepart|gstmp|md5|sha[0-9]+))"
+            + "|.*\\.(csv|tsv|txt|jsonl?|parquet|gz|zst|zip)\\.(part|partial|download|bak|orig|metadata"
+            + "|(?-i:(?=.*[a-f])(?=.*[A-F]))[0-9a-f]{8})");
 
     private static final Pattern PART = Pattern.compile("part-.*|.*[0-9]_part_[0-9].*");
 
@@ -54,6 +59,10 @@ public final class PartNames {
     /** Returns true for a file that Spark, Hadoop or macOS writes beside the data. */
     static boolean isMetadata(String path) {
         return METADATA.matcher(path).matches();
+    }
+
+    static boolean isByproduct(String path) {
+        return BYPRODUCT.matcher(getBaseName(path)).matches();
     }
 
     static boolean isPart(String path) {
@@ -81,6 +90,6 @@ public final class PartNames {
                 throw new InputFailure(containerName, "this is " + description + "; save its rows as CSV or Parquet");
             }
         }
-        return !isMetadata(path) && !NO_DATA.matcher(path).matches();
+        return !isMetadata(path) && !isByproduct(path) && !NO_DATA.matcher(path).matches();
     }
 }

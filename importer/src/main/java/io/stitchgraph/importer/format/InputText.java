@@ -159,14 +159,14 @@ public record InputText(
             return null;
         }
 
-        /** After the last line, returns whether it lacks a line end. */
-        private boolean isLastLineUnterminated() {
-            return limiter.lineLength > 0;
+        /** Returns true if the input has ended, and its last line lacks a line end. */
+        public boolean isLastLineUnterminated() {
+            return limiter.hasEnded && limiter.lineLength > 0;
         }
 
         /** Returns true if the input has ended inside a line and with a whole block, as a killed writer or a full disk leaves it. */
         public boolean isCutAtBlockBoundary() {
-            return limiter.hasEnded && isLastLineUnterminated() && countedStream.getCount() % BLOCK_BYTES == 0;
+            return isLastLineUnterminated() && countedStream.getCount() % BLOCK_BYTES == 0;
         }
 
         /** Skips the next line and returns true if it is blank or opens the fence. */

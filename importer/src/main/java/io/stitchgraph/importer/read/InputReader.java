@@ -330,6 +330,7 @@ public final class InputReader implements Unpacker.Visitor {
         ColumnMapping mapping = new ColumnSelector(sample, options).selectColumns();
         checkColumnOrder(sample, mapping);
         table.checkMapping(mapping);
+        ColumnRules.checkPartitions(name, sample, mapping, options);
         IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, mapping);
         hasReadContent = true;
         if (isStream) {

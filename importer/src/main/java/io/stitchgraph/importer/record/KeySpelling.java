@@ -22,6 +22,9 @@ final class KeySpelling {
     /** The no-break spaces, the zero-width space and the byte-order mark. */
     private static final String INVISIBLE_CHARACTERS = "\u00A0\u2007\u202F\u200B\uFEFF";
 
+    /** The byte-order mark of UTF-8, after a program has read it as Latin-1. */
+    private static final String MISDECODED_BYTE_ORDER_MARK = "\u00EF\u00BB\u00BF";
+
     private static final String OPENING_CHARACTERS = "([{<\"'`\u201C\u2018";
     private static final String CLOSING_CHARACTERS = ")]}>\"'`\u201D\u2019";
     private static final int BRACED_GUID_LENGTH = 38;
@@ -48,6 +51,9 @@ final class KeySpelling {
                 && StringUtils.containsOnly(id, id.charAt(0))) {
             return "a key is a ruler, or a spreadsheet's sign for a column that is too narrow; correct the line";
         }
+        if (id.equals("Loading...") || id.startsWith("Err:5")) {
+            return "a key is the text of a spreadsheet's formula that has no result; recalculate it or empty the cell";
+        }
         if (isPadded(key) || isPadded(id)) {
             return "a key or its id starts or ends with a space or an invisible character; remove it";
         }
@@ -60,8 +66,11 @@ final class KeySpelling {
                             ? "pass --quote \"'\" if the file quotes its fields so"
                             : "write one bare id in each cell");
         }
+        if (",;|".indexOf(id.charAt(id.length() - 1)) >= 0 && id.indexOf(' ') < 0) {
+            return "a key ends with a delimiter; remove it";
+        }
         if (!StringUtils.isAsciiPrintable(key)) {
-            if (StringUtils.containsAny(key, INVISIBLE_CHARACTERS)) {
+            if (StringUtils.containsAny(key, INVISIBLE_CHARACTERS) || key.contains(MISDECODED_BYTE_ORDER_MARK)) {
                 return "a key has a no-break space, a zero-width space or a byte-order mark; replace or remove it";
             }
             if (StringUtils.isNumeric(id) && !StringUtils.isAsciiPrintable(id)) {
@@ -78,7 +87,7 @@ final class KeySpelling {
         return KeyValidator.stripPadding(text).length() < text.length();
     }
 
-    /** A pair around a separate word is text, as in "(030) 1234" and "Acme (UK)". So are the braces of a GUID. */
+    /** A pair among words is text, as in "(030) 1234" and "Unit 4(b)", but not "Ann <a@b>". So are the braces of a GUID. */
     private static boolean hasSyntaxAtEnd(String id) {
         int last = id.length() - 1;
         int closing = CLOSING_CHARACTERS.indexOf(id.charAt(last));
@@ -87,7 +96,7 @@ final class KeySpelling {
             boolean isGuid = id.length() == BRACED_GUID_LENGTH
                     && id.startsWith("{")
                     && StringUtils.containsOnly(id.substring(1, last), "0123456789abcdefABCDEF-");
-            if (isGuid || start < 1 || start == last || id.charAt(start - 1) != ' ') {
+            if (isGuid || start == last || id.lastIndexOf(' ', start) < 0 || (id.endsWith(">") && id.contains("@"))) {
                 return !isGuid;
             }
         }

@@ -86,7 +86,7 @@ public final class RowMapper {
         String node = getKey(row, keys[0]);
         Boolean isBanned = mapping.valueIndex() == ColumnMapping.NONE
                 ? Boolean.TRUE
-                : FieldShapes.parseBoolean(row.getField(mapping.valueIndex()));
+                : FieldShapes.parseBanState(row.getField(mapping.valueIndex()));
         if (options.skipsMissingCells() && options.isMissing(node)) {
             sink.countMissingCell();
         } else if (isBanned == null) {

@@ -73,7 +73,7 @@ class ColumnSelectionTest extends InputTestBase {
             source,target¶1,2 | --no-header | omit --no-header
             5,6¶7,8 | --header --source-column=1 --target-column=2 | would skip the data
             a,c,city¶int,int,text¶1,7,Ulm | --source-column=a --link=c --link=city | another header
-            V1,V2¶1,2¶3,4 | | pass --source-column
+            V1,V2¶1,2¶3,4 | | [V1, V2] is a header or data; if it is a header, pass --source-column
             user,device¶u1,mobile¶u2,mobile | | categories
             a1,0¶a2,0¶a3,1 | | only booleans
             {"account_id":5,"card_id":7,"source":"web","target":"cart"} | | --source-column account_id
@@ -157,7 +157,7 @@ class ColumnSelectionTest extends InputTestBase {
         List<Path> files = List.of(
                 writeFile("a.csv", ":START_ID(User),:END_ID(User)\n1,2\n"),
                 writeFile("b.csv", ":START_ID(Shop),:END_ID(Shop)\n2,3\n"));
-        assertThatThrownBy(() -> parseFiles(files)).hasMessageContainingAll("different kinds of ids");
+        assertThatThrownBy(() -> parseFiles(files)).hasMessageFindingMatch("[ab]\\.csv:2: .*different kinds of ids");
         assertThat(edges).isEmpty();
     }
 

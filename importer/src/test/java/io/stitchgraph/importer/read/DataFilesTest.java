@@ -47,6 +47,53 @@ class DataFilesTest extends InputTestBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "b.csv.part",
+                "b.csv.gz.partial",
+                "b.csv.filepart",
+                "b.csv_.gstmp",
+                "b.csv.6eF5b5da",
+                "b.csv.crdownload",
+                "a.csv.bak",
+                "#a.csv#",
+                "a.csv.md5",
+                "a.csv:Zone.Identifier"
+            })
+    void skipsUnfinishedFileOrChecksumUnlessItIsAlone(String name) throws IOException {
+        Path data = writeFile("bans/a.csv", "5001\n");
+        Path other = writeFile("bans/" + name, "50");
+
+        assertThat(formatRecords(parseFiles(List.of(data.getParent()), "--bans")))
+                .isEqualTo("5001");
+        assertThat(messages.toString()).contains(name + ": skipped");
+        assertThatThrownBy(() -> parseFiles(List.of(data, other), "--bans"))
+                .hasMessageContainingAll(name, "pass it alone");
+        assertThat(formatRecords(parseFiles(List.of(other), "--bans"))).isEqualTo("50");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b.csv.20270109", "b.csv.0a1b2c3d", "b.csv.aa", "b.0001.part", "hour=0/b.csv"})
+    void readsPartWithOtherSuffix(String name) throws IOException {
+        writeFile("bans/" + name, "5002\n");
+
+        assertThat(formatRecords(parseFiles(List.of(directory.resolve("bans")), "--bans")))
+                .isEqualTo("5002");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"banned=false", "is_banned=0", "blocked=False", "action=unban"})
+    void refusesPartitionOfNodesThatAreNotBanned(String partition) throws IOException {
+        writeFile("bans/" + partition + "/part-0", "5001\n");
+        List<Path> arguments = List.of(directory.resolve("bans"));
+
+        assertThatThrownBy(() -> parseFiles(arguments, "--bans"))
+                .hasMessageContainingAll(partition, "--banned-column ''");
+        assertThat(formatRecords(parseFiles(arguments, "--bans", "--banned-column=")))
+                .isEqualTo("5001");
+    }
+
     @Test
     void readsHiddenNameThatIsAnArgumentOrAPartition() throws IOException {
         writeFile(".cache/job/_day=2/part-0", "a:1,c:1\n");

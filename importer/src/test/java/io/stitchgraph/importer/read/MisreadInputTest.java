@@ -27,6 +27,12 @@ class MisreadInputTest extends InputTestBase {
             User Name,Reason¶alice,device¶bob77,fraud => --bans --node-column=1 --header --skip-lines=0 => alice bob77
             User Name,Reason¶alice,device¶bob77,fraud¶carol12,device => --bans --node-column=1 --header => alice bob77 carol12
             Ban report,March¶username,banned¶alice,yes¶bob,no => --bans --node-column=1 --header --skip-lines=1 => alice
+            User Name,Reason¶alice,device¶bob77,fraud¶carol12,fraud => --bans --node-column=1 --header => alice bob77 carol12
+            Ban report,,March¶Created,2027-01-09,admin¶id,note,state¶5001,a,x¶5002,b,y => --bans --node-column=1 --header => 5001 5002
+            Merchant Name,Evidence¶Acme Ltd,CB-1001¶Best Deals,card¶M-5001,CB-1003 => --bans --node-column=1 --header --delimiter=, => Acme Ltd Best Deals M-5001
+            cus_NffrFeUfNV2Hib,card¶cus_OabcDeUfNV3Hic,abuse => --bans --node-column=1 => cus_NffrFeUfNV2Hib cus_OabcDeUfNV3Hic
+            cus_JYUc8j4ZPaYEAP¶cus_I4UeTgxP6x6e7l => --bans => cus_JYUc8j4ZPaYEAP cus_I4UeTgxP6x6e7l
+            account_id,reason¶5001,"chargebacks:¶total 1,200 EUR"¶5002,x => --bans --node-column=account_id --multi-line-fields => 5001 5002
             carol1987¶alice¶dave1987¶bob¶e@x.com => --bans --no-header => carol1987 alice dave1987 bob e@x.com
             handle¶dave1987¶bob¶e@x.com¶f@x.com => --bans --header => dave1987 bob e@x.com f@x.com
             handle,reason¶alice,fraud¶carol,device => --bans --node-column=1 --header => alice carol
@@ -249,6 +255,9 @@ class MisreadInputTest extends InputTestBase {
             email¶a@example.com¶b@example.comemail¶c@example.com => --bans => another header
             device_id¶9f3c21d07a¶7b11e0c45ddevice_id¶20c9a7731e => --bans => another header
             source,target¶1,2¶3,4source,target¶5,6 => => another header
+            node¶user:u1¶user:u2node¶user:u3 => --bans => another header
+            1 2¶…% bip¶5 6 => => different kinds of ids
+            source,target,note¶1,Elm St,¶2,Oak St, Leeds, => => in:3: expected 3 fields but found 4
             account_id¶5001¶5002card_id¶77 => --bans => another header
             account¶u5028¶u5029account¶u77 => --bans => another header
             account_id¶51¶52account_id¶53 => --bans => another header
@@ -267,6 +276,24 @@ class MisreadInputTest extends InputTestBase {
         assertThat(parseCase(rows.substring(0, 8192), null).getBadRowCount()).isOne();
         assertThat(edges).extracting(edge -> edge.target()).containsOnly("c", "card:987654");
         assertThat(parseCase(rows.strip(), null).getBadRowCount()).isZero();
+    }
+
+    @Test
+    void reportsLastKeyThatIsShorterThanAllOthersUnlessItsLineEnds() throws IOException {
+        String truncated = "source,target¶" + "a:1,card:1234¶a:1,card:5678¶".repeat(10) + "a:2,card:12";
+
+        assertThat(parseCase(truncated, null).getBadRowCount()).isOne();
+        assertThat(messages.toString()).contains("may be truncated");
+        assertThat(formatEdges()).doesNotContain("a:2");
+        assertThat(parseCase(truncated + "¶", null).getBadRowCount()).isZero();
+    }
+
+    @Test
+    void readsShorterLastKeyOfAnotherType() throws IOException {
+        RecordSink sink = parseCase("account:5000¶account:5001¶".repeat(15) + "card:77", "--bans");
+
+        assertThat(sink.getBadRowCount()).isZero();
+        assertThat(sink.getBans().getBannedNodes()).contains("card:77");
     }
 
     @Test

@@ -28,6 +28,10 @@ class RowRulesTest extends InputTestBase {
             account,card,device,note¶ => 11,12,13,x¶ => 21,22,,"big" tv¶ => --quote= => a:21-c:22
             account,card,device,note¶ => 11,12,13,x¶ => 21,22,,"a¶31,32,33,b"¶ => --multi-line-fields => a:21-c:22
             account,card,device¶ => 11,12,13¶ => 21,[7],¶ => --verbatim-keys => a:21-c:[7]
+            account,card,device¶ => 11,12,13¶ => 21,Loading...,¶ => --verbatim-keys => a:21-c:Loading...
+            account,card,device¶ => 11,12,13¶ => 21,Err:502,¶ => --verbatim-keys => a:21-c:Err:502
+            account,card,device¶ => 11,12,13¶ => 21,a@b;,¶ => --verbatim-keys => a:21-c:a@b;
+            account,card,device¶ => 11,12,13¶ => ï»¿21,22,¶ => --verbatim-keys => a:ï»¿21-c:22
             account,card,device¶ => 11,12,13¶ => Total,22,¶ => --verbatim-keys => a:Total-c:22
             account,card,device¶ => 11,12,13¶ => Konto,Karte,Handy¶31,32,¶ => --header => a:Konto-c:Karte a:Konto-d:Handy a:31-c:32
             """)
@@ -93,6 +97,42 @@ class RowRulesTest extends InputTestBase {
         assertThat(formatEdges()).isEqualTo("5001-77 5002-78");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\t", ",", "|"})
+    void splitsNoKeyAtSpacesIfFirstRowHasStrayQuote(String delimiter) throws IOException {
+        String content = "5001~12 Main~\"Big\" Shop¶5002~12 High~Small shop¶".replace("~", delimiter);
+        String arguments = "--source-column=1 --link=2";
+
+        assertThatThrownBy(() -> parseCase(content, arguments)).hasMessageContaining("--quote ''");
+        parseCase(content, arguments + " --quote= --delimiter=" + delimiter);
+        assertThat(formatEdges()).isEqualTo("5001-12 Main 5002-12 High");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WAHR,FALSCH", "VRAI,FAUX", "1.0,0.0", "ban,unban", "Blocked,Unblocked"})
+    void bansNoNodeWhoseStateIsAnUnban(String ban, String unban) throws IOException {
+        String content = "account_id,state¶11," + ban + "¶…12," + unban + "¶";
+
+        assertThatThrownBy(() -> parseCase(content, "--bans --node-column=1"))
+                .hasMessageContaining("--banned-column 2");
+        RecordSink sink = parseCase(content, "--bans --node-column=1 --banned-column=2");
+        assertThat(sink.getBadRowCount()).isZero();
+        assertThat(formatRecords(sink)).isEqualTo("11");
+    }
+
+    @Test
+    void refusesUnbanAmongOtherStates() {
+        assertThatThrownBy(() -> parseCase("id,status¶11,open¶…12,unbanned¶", "--bans --node-column=1"))
+                .hasMessageContaining("--banned-column 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mallory¶5001¶eve¶", "mallory¶5001¶…eve¶"})
+    void skipsNoFirstWordIfAnyKeyIsWord(String content) throws IOException {
+        assertThatThrownBy(() -> parseCase(content, "--bans")).hasMessageContainingAll("in:1:", "--no-header");
+        assertThat(formatRecords(parseCase(content, "--bans --no-header"))).isEqualTo("mallory 5001 eve");
+    }
+
     @Test
     void readsKeyColumnThatOnlyStartsWithFlags() throws IOException {
         assertThat(parseCase("5001,1¶…5002,0¶5003,2", null).getEdgeCount()).isEqualTo(InputText.SAMPLE_LINE_COUNT + 3);
@@ -130,6 +170,8 @@ class RowRulesTest extends InputTestBase {
                 "np.int64(7)",
                 "Optional[7]",
                 "<d1>",
+                "Ann <ann@example.com>",
+                "Row(id=1, kind=2)",
                 "Flat 1\\",
                 "\\x6431"
             })
@@ -147,6 +189,7 @@ class RowRulesTest extends InputTestBase {
             strings = {
                 "(030) 555-0100",
                 "Acme (UK)",
+                "Unit 4(b)",
                 "Apt \"B\"",
                 "O'Neil",
                 "{6F9619FF-8B86-D011-B42D-00C04FC964FF}",
@@ -167,6 +210,11 @@ class RowRulesTest extends InputTestBase {
             account,note,card,device¶21,"55\\"",22,¶31,"",32,"d,3"¶ => LINKS => a:21-c:22 a:31-c:32 a:31-d:d,3
             account,note,card,device¶21,"say \\"hi\\",¶twice",22,¶ => LINKS => a:21-c:22
             account,note,card,device¶21,"{""a"":""say \\""hi\\""\""}",22,¶ => LINKS => a:21-c:22
+            account,note,card,device¶21,"TV 55\\", black",22,¶ => LINKS => a:21-c:22
+            account,path,size,card,device¶21,"C:\\",5" x,22,¶ => LINKS => a:21-c:22
+            _c0¶5001¶5002 => --bans => 5001 5002
+            $1,$2¶5001,x¶5002,y => --bans --node-column=1 => 5001 5002
+            f0_¶5001¶5002 => --bans => 5001 5002
             account,note,card,device¶21,two\\¶lines,22,\\N¶ => LINKS --backslash-escapes => a:21-c:22
             ,account,card,device¶0,21,22,¶ => LINKS => a:21-c:22
             ^#,account,card,device¶1,21,22,¶^ => LINKS => a:21-c:22

@@ -25,6 +25,9 @@ class WordKeysTest extends InputTestBase {
                 "carla¶JohnDoe99¶jo1987",
                 "david¶john.smith1987",
                 "admin¶user1¶user2",
+                "Kunde¶K001¶K002",
+                "Kunde¶cust_1¶cust_2",
+                "suspects¶abc12345¶0a1b2c3d",
                 "mailinator.com¶203.0.113.1¶203.0.113.2",
                 "tokopedia.id¶a@b.com¶c@d.com",
                 "carla,fraud¶bob1987,abuse"
@@ -92,7 +95,7 @@ class WordKeysTest extends InputTestBase {
 
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
-            source,target¶ann,bob¶target,source => --header
+            source,target¶ann,bob¶target,source => --header --verbatim-keys
             source,target¶ann,bob¶source,dst => --header
             source,target¶account:1,card:1¶source,country¶account:3,DE => --source-column=source
             account_id,reason¶acct_1,abuse¶account_id,banned¶acct_2,false => --bans --node-column=account_id
