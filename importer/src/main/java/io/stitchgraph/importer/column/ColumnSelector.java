@@ -161,6 +161,16 @@ public final class ColumnSelector {
                 && (prefix.equalsIgnoreCase(ColumnNames.findKind(name) + ":") || prefix.equalsIgnoreCase(name + ":"));
     }
 
+    private String describeHeaderRemedy() {
+        if (table.getName(0).startsWith("'")) {
+            return "; pass --quote \"'\" if the file quotes its fields so";
+        }
+        if (table.getNames().stream().anyMatch(FieldShapes::isLiteral)) {
+            return "; if this line is data, add a header or pass the numbers of the columns";
+        }
+        return table.width() == 1 ? "; pass --delimiter CHAR if a character separates further ones" : "";
+    }
+
     private String describeRemedy() {
         return "the columns are " + table.describeColumns() + "; " + new ColumnAdvice(table, options).adviseColumns();
     }
@@ -186,8 +196,7 @@ public final class ColumnSelector {
         }
         if (indexes.isEmpty() && column != null) {
             throw table.createError(option + " '" + column + "' names no column; the columns are "
-                    + table.describeColumns()
-                    + (table.width() == 1 ? "; pass --delimiter CHAR if a character separates further ones" : ""));
+                    + table.describeColumns() + describeHeaderRemedy());
         }
         return indexes.isEmpty() ? NONE : indexes.getFirst();
     }

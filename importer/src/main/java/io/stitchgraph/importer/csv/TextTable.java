@@ -109,6 +109,10 @@ public final class TextTable implements Table {
         }
     }
 
+    public boolean isHeaderInferred() {
+        return isHeaderInferred;
+    }
+
     public boolean usesHeaderFile() {
         return sample.header() != null && headerLineNumber == 0;
     }

@@ -226,6 +226,11 @@ public final class InputReader implements Unpacker.Visitor {
         } else if (applicable != null && table.usesHeaderFile()) {
             headerFile = applicable.markUsed(name);
         }
+        if (isPart && hasReadHeaderlessTable && table.isHeaderInferred()) {
+            throw sample.createError(
+                    "cannot tell whether " + sample.getNames() + " is a header or data, because an earlier"
+                            + " file has no header; pass --no-header if it is data, and otherwise import the files separately");
+        }
         hasReadHeaderlessTable |= sample.header() == null;
         if (headerFile != null && sample.header() == null) {
             headerFile.checkUsed(sample);

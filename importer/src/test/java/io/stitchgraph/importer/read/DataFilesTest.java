@@ -95,6 +95,17 @@ class DataFilesTest extends InputTestBase {
     }
 
     @Test
+    void skipsNoFirstWordOfPartAfterPartWithoutHeader() throws IOException {
+        writeFile("bans/part-0", "5001\n");
+        List<Path> arguments =
+                List.of(writeFile("bans/part-1", "mallory\n5002\n").getParent());
+
+        assertThatThrownBy(() -> parseFiles(arguments, "--bans")).hasMessageContainingAll("part-1:1:", "--no-header");
+        assertThat(formatRecords(parseFiles(arguments, "--bans", "--no-header")))
+                .isEqualTo("5001 mallory 5002");
+    }
+
+    @Test
     void readsHiddenNameThatIsAnArgumentOrAPartition() throws IOException {
         writeFile(".cache/job/_day=2/part-0", "a:1,c:1\n");
 

@@ -210,6 +210,8 @@ class MisreadInputTest extends InputTestBase {
             account,blocked¶a:1,1¶a:2,1 => --source-column=1 --target-column=2 => booleans instead of keys
             a:1,true¶a:2,true => --source-column=1 --link=2 => booleans instead of keys
             3 2¶1 2¶2 3 => => counts of nodes and edges
+            'account','card','device'¶'1','2','3' => LINKS => pass --quote
+            5001,77,d1¶5002,78,d2 => LINKS => pass the numbers of the columns
             0,1¶5001,77¶5002,78 => => header or data
             5001,1772582400¶5002,1772582400 => => Unix times
             a:1,b:1¶source,target,type¶a:2,b:2,paid => => data or a title
