@@ -30,7 +30,7 @@ rerun after a crash would find no conflict. The bans are conditional on the vers
 ## What follows from it
 
 - **Bans come first in a restore too.** 0.5.0 wrote them last, so a restore could not end while it held edges of a newer export than its bans. That needed
-  file ids, "contained" files and a `begin-bans` call. Now every stored edge has the bans of its run, and any whole export can end the restore.
+  file ids, "contained" files and a `begin-bans` call. Now every stored edge has the bans of its run, and any whole export of its cluster can end the restore.
   A restore that 0.4.0 or 0.5.0 began can hold such edges, so it keeps the old condition (`RestoreState.minVersion`).
 - **A pipe is copied first,** because only its end shows its bans and its cluster. That replaced a barrier with a 100 ms timer and a spool of edges. An endless
   feed needs `--stream`, which takes only edges. A bulk load needs no copy: its edges are invisible until the input has ended.
@@ -47,3 +47,9 @@ rerun after a crash would find no conflict. The bans are conditional on the vers
   follow. A directory, an incomplete file and a lone file of 0.3.0 do not, so those exit with 1.
 - "A restore must refuse unbans," because one for a node whose ban is not loaded yet changes nothing, and the next file would override it unseen. But the shards record
   such a request, so the comparison reads their decisions beside the labels, and lists it.
+- "Any whole export can end a restore, because every stored edge has the bans of its run." An interrupted restore, or one shard's file, followed by a small
+  export of another cluster or of 0.3.0 then opened the cluster with most of the backup missing, and exit code 0. An older export of the *same* cluster is safe: the result
+  contains a graph that once existed. So the root lists the clusters that the loaders have announced, and waits for a whole export of each. A loader announces a second
+  cluster only once it has decided to store it, so a refused file blocks nothing. A file of 0.3.0 names no cluster and cannot be waited for.
+- "Only a restore needs every shard." `--merge` of a directory that had lost one file stored the other shards' edges without that shard's bans, and said nothing.
+- "A ban list's unbans can read their version when they are sent." They follow all edges, so they lifted every ban from the hours in between. The version is now read before the first write.

@@ -243,7 +243,7 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
      *
      * @param basedOnVersion from {@link #readVersion}; no restore begins if one has ended after it
      * @param clusterId the export's cluster, if it is known
-     * @param isForced true to begin a restore in a cluster with nodes too
+     * @param isForced true to begin a restore in a cluster with nodes too, and to add clusterId to another cluster's restore
      */
     public Optional<RestoreStatus> beginRestore(
             long basedOnVersion, @Nullable String clusterId, long exportVersion, boolean isForced) {

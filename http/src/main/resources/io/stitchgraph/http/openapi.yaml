@@ -996,7 +996,9 @@ components:
         basedOnVersion: { $ref: "#/components/schemas/Version" }
         exportVersion: { $ref: "#/components/schemas/Version" }
         clusterId: { type: string, pattern: "^[a-z0-9]{1,64}$", description: That of the export's last line. }
-        force: { type: boolean, description: True to begin a restore in a cluster with nodes. }
+        force:
+          type: boolean
+          description: True to begin a restore in a cluster with nodes, and to add clusterId to another cluster's restore.
     RestoreBans:
       type: object
       required: [version, bannedNodes, unbannedNodes]

@@ -203,7 +203,6 @@ class RestoreTest {
         var begin = new RestoreStep.Begin(0, "original", EXPORT_VERSION, true);
         long restoreId = sendStep(begin).orElseThrow().id();
         long partialVersion = writeEdge("account:2", "card:2");
-        assertNoAnswerAfter(earlyVersion);
         assertRefusedEverywhere(earlyVersion, "no export is known to be loaded whole");
         finishShard(restoreId, 0);
         assertThat(finishShard(restoreId, 1)).isEmpty();

@@ -207,7 +207,18 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private ClusterWriter createWriter(List<URI> urls) {
-        return new ClusterWriter(createClientOptions(urls), batchSize, concurrency, input, getMode(), getErrorWriter());
+        return new ClusterWriter(
+                createClientOptions(urls),
+                batchSize,
+                concurrency,
+                input,
+                getMode(),
+                hasDirectory() && bulk.getPartCount() == 1,
+                getErrorWriter());
+    }
+
+    private boolean hasDirectory() {
+        return files.stream().map(Path::of).anyMatch(Files::isDirectory);
     }
 
     private RecordSink previewInputs(InputReader.Plan plan) throws IOException {
@@ -299,6 +310,7 @@ public final class ImportCommand implements Callable<Integer> {
             ClusterWriter.Result result;
             try {
                 if (checked != null) {
+                    writer.pinCurrentVersion();
                     writer.writeBans(checked);
                 }
                 // The check has reported the bad rows.
@@ -425,8 +437,7 @@ public final class ImportCommand implements Callable<Integer> {
         ImportReport report = createReport(sink, result);
         report.printSummary("imported", isJson);
         report.printSkippedNodes();
-        boolean hasDirectory = files.stream().map(Path::of).anyMatch(Files::isDirectory);
-        report.checkRestore(isRestore, hasDirectory, connection.getUrls().getFirst());
+        report.checkRestore(isRestore, hasDirectory(), connection.getUrls().getFirst());
     }
 
     private PrintWriter getOutputWriter() {

@@ -79,7 +79,7 @@ record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter ou
         errorWriter.println(
                 "to end it as it is, run with the admin token: stitchgraph cluster end-restore --url " + url);
         List<ExportSummary> files = sink.getExports().getCompleteFiles();
-        boolean isRelease030 = files.stream().anyMatch(file -> file.findClusterId() == null);
+        boolean isRelease030 = files.stream().anyMatch(file -> file.findClusterId() == null && !file.isWhole());
         if (isRelease030) {
             errorWriter.println("a file of release 0.3.0 does not say whether it has every shard; if none is missing,"
                     + " import the last one again with --completes-restore");
@@ -93,7 +93,7 @@ record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter ou
         } else if (isRestore) {
             return;
         } else if (restore.exportVersions().size() > 1) {
-            failure = "the restore has files of different clusters or versions, and all shards of none";
+            failure = "the restore has files of different clusters or versions, and lacks some of their shards";
         } else if (hasDirectory
                 || files.stream().anyMatch(ExportSummary::isWhole)
                 || (isRelease030 && files.size() == 1)) {

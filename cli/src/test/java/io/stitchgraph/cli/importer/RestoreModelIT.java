@@ -24,11 +24,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs generated sequences of imports. After each run the cluster must refuse reads, or have nothing of any export, or have
- * all edges and bans of one export that the runs have covered. Every other ban is from an attempted export or a decision.
+ * all edges of one covered export of each cluster that it has an edge of. Each node has the state of its last decision or
+ * imported ban.
  * -Dstitchgraph.firstSeed and -Dstitchgraph.seedCount select other sequences.
  */
 class RestoreModelIT extends RestoreTestBase {
     private static final int MAX_RUN_COUNT = 10;
+    /** It once failed on a killed run. */
+    private static final long KILLED_RUN_SEED = 236;
 
     private static final Edge PAYMENT = new Edge("account:early", "card:early");
 
@@ -38,10 +41,8 @@ class RestoreModelIT extends RestoreTestBase {
     private final Set<Part> coveredShards = new HashSet<>();
     /** Those of coveredShards whose run has printed its summary, on which an operator can rely. */
     private final Set<Part> loadedShards = new HashSet<>();
-    /** The nodes that a user or a ban list has banned. */
-    private final Set<String> decidedBans = new HashSet<>();
-    /** The nodes whose unban may follow the last export that bans them. */
-    private final Set<String> decidedUnbans = new HashSet<>();
+    /** The possible states of each node. An absent node is not banned. */
+    private final Map<String, Set<Boolean>> banStates = new HashMap<>();
 
     private final Set<Part> attemptedParts = new HashSet<>();
     private final StringBuilder trace = new StringBuilder();
@@ -53,7 +54,10 @@ class RestoreModelIT extends RestoreTestBase {
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("stitchgraph.firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("stitchgraph.seedCount", 10));
+        return LongStream.concat(
+                        LongStream.of(KILLED_RUN_SEED),
+                        LongStream.range(firstSeed, firstSeed + Long.getLong("stitchgraph.seedCount", 10)))
+                .distinct();
     }
 
     @ParameterizedTest
@@ -73,7 +77,7 @@ class RestoreModelIT extends RestoreTestBase {
                 String node = pickAccount();
                 boolean banned = random.nextBoolean();
                 client.writeBans(List.of(node), banned);
-                (banned ? decidedBans : decidedUnbans).add(node);
+                recordBanState(node, banned, true);
                 trace.append("%nanalyst %s=%b".formatted(node, banned));
             }
             runGeneratedImport(pickParts(hasOtherCluster));
@@ -82,16 +86,21 @@ class RestoreModelIT extends RestoreTestBase {
             }
         }
 
-        Result result = runImport(
-                "--restore",
-                "--completes-restore",
-                writeFile(production.createExport(LAST_VERSION, ALL_SHARDS, isNamed)));
-        attemptedParts.add(new Part(production, LAST_VERSION, ALL_SHARDS));
-        recordResult(result);
-        coveredShards.addAll(listShards(List.of(new Part(production, LAST_VERSION, ALL_SHARDS))));
+        for (SourceHistory source : List.of(other, production)) {
+            if (source.equals(production)
+                    || attemptedParts.stream().anyMatch(part -> part.source().equals(source))) {
+                var part = new Part(source, LAST_VERSION, ALL_SHARDS);
+                recordResult(runImport(
+                        "--restore",
+                        "--completes-restore",
+                        writeFile(source.createExport(LAST_VERSION, ALL_SHARDS, isNamed))));
+                coveredShards.addAll(listShards(List.of(part)));
+                listBannedNodes(List.of(part)).forEach(node -> recordBanState(node, true, true));
+            }
+        }
 
         assertThat(isRestored())
-                .as("a whole export ends the restore: %s", trace)
+                .as("a whole export of each cluster ends the restore: %s", trace)
                 .isTrue();
     }
 
@@ -171,12 +180,20 @@ class RestoreModelIT extends RestoreTestBase {
         if (isLoaded) {
             loadedShards.addAll(listShards(parts));
         }
-        if (isLoaded) {
-            decidedUnbans.removeIf(node -> parts.stream()
-                    .anyMatch(part -> part.source().isBanned(node, part.version())
-                            && (part.shard() == ALL_SHARDS || part.shard() == ACCOUNTS.indexOf(node) % SHARD_COUNT)));
+        if (arguments.contains("--allow-incomplete-export")) {
+            // The damaged line may be an unban.
+            files.stream()
+                    .flatMap(List::stream)
+                    .forEach(line -> ACCOUNTS.stream()
+                            .filter(node -> line.contains('"' + node + "\",\"banned\":true"))
+                            .forEach(node -> recordBanState(node, true, false)));
         }
-        rows.forEach((node, banned) -> (banned ? decidedBans : decidedUnbans).add(node));
+        if (isLoaded || isKilled || arguments.contains("--allow-incomplete-export")) {
+            listBannedNodes(parts).stream()
+                    .filter(node -> !rows.containsKey(node))
+                    .forEach(node -> recordBanState(node, true, isLoaded));
+            rows.forEach((node, banned) -> recordBanState(node, banned, isLoaded));
+        }
         recordResult(result);
         assertThat(isDamaged && result.exitCode() == 0).as("%s", trace).isFalse();
         if (result.exitCode() == 0 && !isForced && isRestoring()) {
@@ -185,6 +202,24 @@ class RestoreModelIT extends RestoreTestBase {
                     .matches(_ ->
                             isNamed ? parts.stream().noneMatch(part -> part.shard() == ALL_SHARDS) : parts.size() > 1);
         }
+    }
+
+    private void recordBanState(String node, boolean banned, boolean isCertain) {
+        Set<Boolean> states = new HashSet<>(isCertain ? Set.of() : getBanStates(node));
+        states.add(banned);
+        banStates.put(node, states);
+    }
+
+    private Set<Boolean> getBanStates(String node) {
+        return banStates.getOrDefault(node, Set.of(false));
+    }
+
+    private static List<String> listBannedNodes(List<Part> parts) {
+        return ACCOUNTS.stream()
+                .filter(node -> listShards(parts).stream()
+                        .anyMatch(part -> part.shard() == ACCOUNTS.indexOf(node) % SHARD_COUNT
+                                && part.source().isBanned(node, part.version())))
+                .toList();
     }
 
     private void recordResult(Result result) {
@@ -210,24 +245,20 @@ class RestoreModelIT extends RestoreTestBase {
         Set<Edge> edges = readEdges();
         edges.remove(PAYMENT);
         List<String> bannedNodes = readBannedAccounts();
-        assertThat(bannedNodes)
-                .as("%s", trace)
-                .allMatch(node -> decidedBans.contains(node)
-                        || attemptedParts.stream()
-                                .anyMatch(part -> part.source().isBanned(node, part.version())));
-        if (edges.isEmpty()) {
-            assertThat(decidedBans).as("%s", trace).containsAll(bannedNodes);
-            return false;
+        assertThat(ACCOUNTS)
+                .as("banned: %s, expected: %s%s", bannedNodes, banStates, trace)
+                .allMatch(node -> getBanStates(node).contains(bannedNodes.contains(node)));
+        Set<Edge> unexplainedEdges = new HashSet<>(edges);
+        for (SourceHistory source : List.of(production, other)) {
+            if (unexplainedEdges.removeAll(source.getEdges(LAST_VERSION))) {
+                assertThat(LongStream.of(30, 60, LAST_VERSION))
+                        .as("cluster %s%s", source.clusterId, trace)
+                        .anyMatch(version -> hasAllShards(coveredShards, source, version)
+                                && edges.containsAll(source.getEdges(version)));
+            }
         }
-        assertThat(attemptedParts)
-                .as("banned: %s%s", bannedNodes, trace)
-                .anyMatch(part -> hasAllShards(coveredShards, part.source(), part.version())
-                        && edges.containsAll(part.source().getEdges(part.version()))
-                        && ACCOUNTS.stream()
-                                .filter(node ->
-                                        part.source().isBanned(node, part.version()) && !decidedUnbans.contains(node))
-                                .allMatch(bannedNodes::contains));
-        return true;
+        assertThat(unexplainedEdges).as("%s", trace).isEmpty();
+        return !edges.isEmpty();
     }
 
     private static Set<Part> listShards(List<Part> parts) {

@@ -229,6 +229,150 @@ class RestoreRulesIT extends RestoreTestBase {
         assertThat(source.getEdges(NEWER)).containsAll(readEdges());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAnInterruptedRestoreOpenAfterAnotherClustersWholeExport(boolean isNamed) throws IOException {
+        String file = writeExport(NEWER, ALL_SHARDS);
+        assertFailure(runIntercepted(path -> !path.endsWith("/edges"), file), "refuses checks");
+
+        assertFailure(
+                runImport("--merge", writeFile(otherSource.createExport(NEWER, ALL_SHARDS, isNamed))),
+                "no export of cluster a1",
+                "still refuses checks");
+        assertThat(isRestoring()).isTrue();
+
+        assertSuccess(runImport(file));
+        assertThat(readEdges()).containsAll(source.getEdges(NEWER)).containsAll(otherSource.getEdges(NEWER));
+    }
+
+    @Test
+    void waitsForEachClusterOfAnInterruptedRun() throws IOException {
+        String file = writeExport(NEWER, ALL_SHARDS);
+        String otherFile = writeFile(otherSource.createExport(NEWER, ALL_SHARDS, true));
+        assertFailure(runIntercepted(path -> !path.endsWith("/edges"), "--restore", file, otherFile), "refuses checks");
+
+        assertSuccess(runImport("--restore", file));
+        assertThat(isRestoring()).isTrue();
+
+        assertSuccess(runImport("--restore", otherFile));
+        assertThat(isRestoring()).isFalse();
+    }
+
+    @Test
+    void waitsForNoClusterWhoseExportWasRefused() throws IOException {
+        assertSuccess(runImport(writeExport(NEWER, 0)));
+        assertFailure(runImport(writeFile(otherSource.createExport(NEWER, ALL_SHARDS, true))), "nothing was imported");
+
+        assertSuccess(runImport(writeExport(NEWER, 1), writeExport(NEWER, 2)));
+
+        assertRestored(NEWER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mergesNoDirectoryThatLacksAShard(boolean isBulk) throws IOException {
+        client.writeEdges(List.of(PAYMENT));
+        Path backup = Files.createDirectory(directory.resolve("backup"));
+        Files.write(backup.resolve("shard-0000.jsonl"), source.createExport(NEWER, 0, true));
+        Files.write(backup.resolve("shard-0002.jsonl"), source.createExport(NEWER, 2, true));
+        String[] arguments = {"--merge", "--bulk=" + isBulk, backup.toString()};
+
+        assertFailure(runImport(arguments), "lacks a shard's file", "nothing was imported");
+        assertThat(readEdges()).containsExactly(PAYMENT);
+
+        Files.write(backup.resolve("shard-0001.jsonl"), source.createExport(NEWER, 1, true));
+        assertSuccess(runImport(arguments));
+        assertThat(readBannedAccounts()).isEqualTo(listBannedAccounts(NEWER));
+    }
+
+    @Test
+    void liftsNoBanThatArrivesWhileTheEdgesBeforeAnUnbanAreWritten() throws IOException {
+        List<String> nodes = ACCOUNTS.subList(0, 2);
+        client.writeBans(nodes, true);
+
+        Result result = runIntercepted(
+                path -> {
+                    if (path.endsWith("/edges")) {
+                        client.writeBans(List.of(nodes.getFirst()), true);
+                    }
+                    return true;
+                },
+                writeFile(List.of("source,target", "account:0,card:0")),
+                writeFile(List.of("node,banned", "account:0,false", "account:1,false")));
+
+        assertThat(readBannedAccounts()).containsExactly(nodes.getFirst());
+        assertThat(result.error()).contains("skipped account:0");
+    }
+
+    @Test
+    void endsARestoreOfRelease030OnlyWithCompletesRestore() throws IOException {
+        assertSuccess(runImport(writeReleasedExport(NEWER, 0), writeReleasedExport(NEWER, 1)));
+        assertFailure(runImport(writeReleasedExport(NEWER, 2)), "--completes-restore");
+        assertThat(isRestoring()).isTrue();
+
+        assertSuccess(runImport("--completes-restore", writeReleasedExport(NEWER, 2)));
+
+        assertRestored(NEWER);
+    }
+
+    @Test
+    void keepsRestoredBansWhenAnotherClustersExportIsMerged() throws IOException {
+        assertSuccess(runImport(writeExport(OLDER, ALL_SHARDS)));
+
+        Result result = runImport("--merge", writeFile(otherSource.createExport(NEWER, ALL_SHARDS, true)));
+
+        assertThat(listConflicts(result, "kept_ban")).isNotEmpty();
+        assertThat(readBannedAccounts()).containsAll(listBannedAccounts(OLDER));
+    }
+
+    @Test
+    void keepsLastBanOfExportBesideTruncatedNewerOne() throws IOException {
+        String change = "{\"node\":\"" + ACCOUNTS.getFirst() + "\",\"banned\":%b,\"version\":%d}";
+        String older = writeFile(List.of(
+                change.formatted(true, 1),
+                change.formatted(false, 2),
+                change.formatted(true, 3),
+                "{\"end\":true,\"version\":3,\"edgeCount\":0,\"clusterId\":\"a1\",\"shardCount\":2}"));
+        String truncated = writeFile(List.of(
+                "{\"source\":\"account:a\",\"target\":\"card:a\",\"type\":\"link\",\"version\":9}",
+                change.formatted(true, 1),
+                change.formatted(false, 2)));
+
+        assertSuccess(runImport("--allow-incomplete-export", older, truncated));
+
+        assertThat(readBannedAccounts()).containsExactly(ACCOUNTS.getFirst());
+    }
+
+    @Test
+    void finishesBanListAcrossEndOfRestore() throws IOException {
+        beginRestore();
+
+        assertSuccess(runIntercepted(
+                path -> {
+                    if (path.equals("/v1/bans")) {
+                        client.endRestore();
+                    }
+                    return true;
+                },
+                "--bans",
+                writeFile(ACCOUNTS)));
+
+        assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS);
+    }
+
+    @Test
+    void keepsUnbanFromDuringRestoreWhenBanListResumesAfterIt() throws IOException {
+        String[] arguments = {"--checkpoint=" + directory.resolve("checkpoint"), "--bans", writeFile(ACCOUNTS)};
+        beginRestore();
+        assertFailure(runIntercepted(path -> !path.endsWith("/bans"), arguments), "resume");
+        client.writeBans(ACCOUNTS, false);
+        client.endRestore();
+
+        assertThat(runImport(arguments).error()).contains("skipped " + ACCOUNTS.getFirst());
+
+        assertThat(readBannedAccounts()).isEmpty();
+    }
+
     @Test
     void failsIfADirectoryLacksAShard() throws IOException {
         Path backup = Files.createDirectory(directory.resolve("backup"));

@@ -48,18 +48,23 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     /** Null until the bans are written. */
     private @Nullable ExportConflicts conflicts;
 
-    /** Changes options. */
+    /**
+     * Changes options.
+     *
+     * @param expectsEveryShard true if the input stands for a whole backup
+     */
     public ClusterWriter(
             ClientOptions options,
             int batchSize,
             int concurrency,
             InputOptions input,
             RestoreSession.Mode mode,
+            boolean expectsEveryShard,
             PrintWriter errorWriter) {
         this.errorWriter = errorWriter;
         client = new StitchgraphClient(options);
         exportClient = new StitchgraphClient(options.setAllowPlaceholders(true));
-        session = new RestoreSession(client, input, mode, this::addAcknowledgedVersion);
+        session = new RestoreSession(client, input, mode, expectsEveryShard, this::addAcknowledgedVersion);
         acknowledgedVersions = new AcknowledgedVersions(this::hasWrites, session::beginAgain);
         plainWriter = requireEarlierWrites(client).createEdgeWriter(batchSize, concurrency);
         exportWriter = requireEarlierWrites(exportClient).createEdgeWriter(batchSize, concurrency);
@@ -148,6 +153,11 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         if (pinnedVersion == null) {
             pinnedVersion = basedOnVersion;
         }
+    }
+
+    /** Keeps the unbans, which follow all edges, from lifting a ban that is acknowledged after this call. */
+    public void pinCurrentVersion() {
+        pinBasedOnVersion(client.readVersion());
     }
 
     long readVersion() {

@@ -35,18 +35,28 @@ public final class RestoreSession {
     private final StitchgraphClient client;
     private final InputOptions options;
     private final Mode mode;
+    private final boolean expectsEveryShard;
     private final LongConsumer versionListener;
     private boolean isAdmitted;
-    private @Nullable String clusterId;
+    private List<String> clusterIds = List.of();
     private long exportVersion;
     private volatile @Nullable RestoreStatus restore;
 
-    /** @param versionListener gets a version that contains the beginning of the restore */
-    RestoreSession(StitchgraphClient client, InputOptions options, Mode mode, LongConsumer versionListener) {
+    /**
+     * @param expectsEveryShard true if the input stands for a whole backup
+     * @param versionListener gets a version that contains the beginning of the restore
+     */
+    RestoreSession(
+            StitchgraphClient client,
+            InputOptions options,
+            Mode mode,
+            boolean expectsEveryShard,
+            LongConsumer versionListener) {
         this.versionListener = versionListener;
         this.client = client;
         this.options = options;
         this.mode = mode;
+        this.expectsEveryShard = expectsEveryShard;
     }
 
     /** Throws if no cluster would take the exports of sink. */
@@ -77,7 +87,9 @@ public final class RestoreSession {
         if (isAdmitted || files.isEmpty()) {
             return;
         }
-        clusterId = streamClusterIds(files).findFirst().orElse(null);
+        clusterIds = streamClusterIds(files).toList();
+        String clusterId = findFirstClusterId();
+        long basedOnVersion = client.readVersion();
         exportVersion = sink.getExports().getCompleteFiles().stream()
                 .mapToLong(ExportSummary::getVersion)
                 .max()
@@ -106,6 +118,14 @@ public final class RestoreSession {
                     + current.clusterId() + ", and this export of cluster " + InputFailure.sanitizeMessage(clusterId)
                     + "; pass --restore or --merge to add it anyway");
         }
+        if (current == null && expectsEveryShard && !clusterIds.isEmpty() && isExact(sink) && !hasWholeExport(files)) {
+            throw new IOException(
+                    "the directory lacks a shard's file, so its edges would be merged without that shard's bans;"
+                            + " add the file, or name the files to merge them as they are");
+        }
+        if (current != null) {
+            announceClusters(basedOnVersion);
+        }
         restore = current;
         isAdmitted = true;
     }
@@ -113,7 +133,9 @@ public final class RestoreSession {
     /** Follows a loss of this run's writes, which may include the beginning of its restore. */
     void beginAgain() {
         if (restore != null) {
+            long basedOnVersion = client.readVersion();
             restore = beginRestore(true);
+            announceClusters(basedOnVersion);
         }
     }
 
@@ -143,7 +165,22 @@ public final class RestoreSession {
                 .orElse(null);
     }
 
+    /**
+     * Keeps the restore from ending without a whole export of each of clusterIds.
+     *
+     * @param basedOnVersion precedes the end of that restore, so that these steps begin no other
+     */
+    private void announceClusters(long basedOnVersion) {
+        clusterIds.forEach(clusterId -> client.beginRestore(basedOnVersion, clusterId, exportVersion, true));
+        versionListener.accept(client.readVersion());
+    }
+
+    private @Nullable String findFirstClusterId() {
+        return clusterIds.isEmpty() ? null : clusterIds.getFirst();
+    }
+
     private @Nullable RestoreStatus beginRestore(boolean isForced) {
+        String clusterId = findFirstClusterId();
         long basedOnVersion;
         RestoreStatus current;
         do { // A forced step fails only if a restore has ended since basedOnVersion.
@@ -183,9 +220,11 @@ public final class RestoreSession {
                 .collect(Collectors.groupingBy(ExportFile::version, Collectors.counting()));
         return files.stream()
                 .anyMatch(file -> file.isWhole()
-                        || shardCountsByVersion.getOrDefault(file.getVersion(), 0L)
-                                >= Objects.requireNonNull(file.createFile().origin())
-                                        .shardCount());
+                        || (file.findClusterId() != null
+                                && shardCountsByVersion.getOrDefault(file.getVersion(), 0L)
+                                        >= Objects.requireNonNull(
+                                                        file.createFile().origin())
+                                                .shardCount()));
     }
 
     private static Stream<String> streamClusterIds(List<ExportSummary> files) {

@@ -12,7 +12,8 @@ public sealed interface RestoreStep {
      *     late copy of it cannot close the cluster again.
      * @param clusterId the export's cluster, or empty if it is unknown
      * @param exportVersion the cluster's versions continue above it
-     * @param isForced true if it also begins a restore in a cluster with nodes
+     * @param isForced true if it also begins a restore in a cluster with nodes, and makes a restore of another cluster's
+     *     export wait for a whole export of clusterId too
      */
     record Begin(long basedOnVersion, String clusterId, long exportVersion, boolean isForced) implements RestoreStep {}
 

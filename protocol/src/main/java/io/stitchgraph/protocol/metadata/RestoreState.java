@@ -10,15 +10,17 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a restore in progress has loaded. It is complete once it has every shard of one export. Immutable.
+ * What a restore in progress has loaded. It is complete once it has every shard of one export, and of one export of each
+ * cluster in clusterIds: another cluster's export has none of the missing bans. Immutable.
  *
  * @param lastReadableVersion the last version before the restore, or 0 if the cluster had no node
- * @param clusterId the cluster of the first export that named one, or empty
+ * @param clusterIds the distinct clusters whose records may be stored, in the order of arrival. A file of release 0.3.0 names none.
  * @param newestVersion the highest version of an export that was begun
  * @param minVersion no older export completes the restore. It is 0 unless release 0.4.0 or 0.5.0 began the restore: those
  *     stored an export's edges before its bans.
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record RestoreState(
         long id,
         long lastReadableVersion,
-        String clusterId,
+        List<String> clusterIds,
         long newestVersion,
         long minVersion,
         List<Export> exports) {
@@ -69,6 +71,10 @@ public record RestoreState(
             return List.of(clusterId, version, shardCount);
         }
 
+        boolean isWhole() {
+            return missingShards.isEmpty();
+        }
+
         Export mergeWith(Export other) {
             var stillMissing = (BitSet) missingShards.clone();
             stillMissing.and(other.missingShards);
@@ -92,7 +98,7 @@ public record RestoreState(
     }
 
     public static RestoreState createEmpty(long id, long lastReadableVersion) {
-        return new RestoreState(id, lastReadableVersion, "", 0, 0, List.of());
+        return new RestoreState(id, lastReadableVersion, List.of(), 0, 0, List.of());
     }
 
     public static @Nullable RestoreState decodeNullable(ByteReader reader) {
@@ -104,7 +110,7 @@ public record RestoreState(
                 new RestoreState(
                         reader.readVarint(),
                         reader.readVarint(),
-                        reader.readString(),
+                        reader.readList(ByteReader::readString),
                         reader.readVarint(),
                         reader.readVarint(),
                         reader.readList(Export::decode));
@@ -118,7 +124,7 @@ public record RestoreState(
         return writer.writeVarint(FORMAT_VERSION)
                 .writeVarint(state.id)
                 .writeVarint(state.lastReadableVersion)
-                .writeString(state.clusterId)
+                .writeList(state.clusterIds, (clusterId, out) -> out.writeString(clusterId))
                 .writeVarint(state.newestVersion)
                 .writeVarint(state.minVersion)
                 .writeList(state.exports, Export::encode);
@@ -131,7 +137,10 @@ public record RestoreState(
                 new RestoreState(
                         id,
                         lastReadableVersion,
-                        clusterId.isEmpty() ? begin.clusterId() : clusterId,
+                        // Without isForced, the loader may still refuse the export of a second cluster.
+                        clusterIds.isEmpty() || begin.isForced()
+                                ? addClusterIds(Stream.of(begin.clusterId()))
+                                : clusterIds,
                         Math.max(newestVersion, begin.exportVersion()),
                         minVersion,
                         exports);
@@ -142,25 +151,46 @@ public record RestoreState(
 
     /** Every server holds a copy, so the size is bounded. */
     public boolean exceedsLimits() {
-        return exports.size() > MAX_EXPORT_COUNT && !isComplete();
+        return Math.max(exports.size(), clusterIds.size()) > MAX_EXPORT_COUNT && !isComplete();
     }
 
     public boolean isComplete() {
-        return exports.stream().anyMatch(export -> export.missingShards().isEmpty());
+        return exports.stream().anyMatch(Export::isWhole) && findIncompleteClusterId() == null;
     }
 
     public RestoreStatus createStatus() {
+        String clusterId = findIncompleteClusterId();
         String missingPart = exports.stream()
+                .filter(export -> export.clusterId().equals(clusterId))
                 .max(Comparator.comparingLong(Export::version))
                 .map(Export::describeMissingShards)
-                .orElse("no export" + (minVersion == 0 ? "" : " of version " + minVersion + " or later")
+                .orElse("no export" + (clusterId == null || exports.isEmpty() ? "" : " of cluster " + clusterId)
+                        + (minVersion == 0 ? "" : " of version " + minVersion + " or later")
                         + " is known to be loaded whole");
         return new RestoreStatus(
                 id,
                 "a restore is incomplete, so checks and reads are refused: " + missingPart
                         + "; import what is missing, or accept the partial graph with 'stitchgraph cluster end-restore'",
                 exports.stream().map(Export::version).distinct().toList(),
-                clusterId);
+                clusterIds.isEmpty() ? "" : clusterIds.getFirst());
+    }
+
+    /** Returns the first of clusterIds that has no whole export. */
+    private @Nullable String findIncompleteClusterId() {
+        Set<String> completeIds =
+                exports.stream().filter(Export::isWhole).map(Export::clusterId).collect(Collectors.toSet());
+        return clusterIds.stream()
+                .filter(clusterId -> !completeIds.contains(clusterId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private List<String> addClusterIds(Stream<String> addedIds) {
+        return listNamedClusters(Stream.concat(clusterIds.stream(), addedIds));
+    }
+
+    private static List<String> listNamedClusters(Stream<String> clusterIds) {
+        return clusterIds.filter(clusterId -> !clusterId.isEmpty()).distinct().toList();
     }
 
     /**
@@ -187,12 +217,11 @@ public record RestoreState(
         return new RestoreState(
                 id,
                 lastReadableVersion,
-                clusterIds.stream().filter(text -> !text.isEmpty()).findFirst().orElse(""),
+                listNamedClusters(clusterIds.stream()),
                 newestVersion,
                 newestVersion,
                 exports.stream()
-                        .filter(export -> export.version() == newestVersion
-                                && !export.missingShards().isEmpty())
+                        .filter(export -> export.version() == newestVersion && !export.isWhole())
                         .toList());
     }
 
@@ -204,7 +233,7 @@ public record RestoreState(
         return new RestoreState(
                 id,
                 lastReadableVersion,
-                clusterId,
+                addClusterIds(files.stream().map(LoadedFile::clusterId)),
                 files.stream().map(LoadedFile::version).reduce(newestVersion, Math::max),
                 minVersion,
                 List.copyOf(newExports.values()));

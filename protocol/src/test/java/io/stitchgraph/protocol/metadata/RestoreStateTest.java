@@ -65,7 +65,22 @@ class RestoreStateTest {
             state = state.applyStep(new RestoreStep.Begin(0, clusterId, 5, false));
         }
 
-        assertThat(state.clusterId()).isEqualTo("a");
+        assertThat(state.clusterIds()).containsExactly("a");
+    }
+
+    @Test
+    void needsAWholeExportOfEveryNamedCluster() {
+        RestoreState begun = loadFiles().applyStep(new RestoreStep.Begin(0, "a", 5, false));
+        RestoreState withOther = finishFiles(begun, createFile("b", 9, null));
+
+        assertThat(finishFiles(begun, createFile("", 9, null)).isComplete()).isFalse();
+        assertThat(withOther.isComplete()).isFalse();
+        assertThat(withOther.createStatus().description()).contains("no export of cluster a ");
+        assertThat(finishFiles(withOther, createFile("a", 5, null)).isComplete())
+                .isTrue();
+        assertThat(finishFiles(begun.applyStep(new RestoreStep.Begin(0, "b", 9, true)), createFile("a", 5, null))
+                        .isComplete())
+                .isFalse();
     }
 
     /** Quadratic work would take minutes at this size. */
@@ -85,7 +100,7 @@ class RestoreStateTest {
         RestoreState state = decodeHex("01 01 0103 00 01 0161 05 02 0102");
 
         assertThat(state.createStatus().description()).contains("cluster a at version 5 lacks 1 of 2 shards (1)");
-        assertThat(state.clusterId()).isEqualTo("a");
+        assertThat(state.clusterIds()).containsExactly("a");
         assertThat(finishFiles(state, createFile("a", 5, 1)).isComplete()).isTrue();
     }
 
@@ -98,7 +113,7 @@ class RestoreStateTest {
 
         assertThat(state.createStatus().description()).contains("no export of version 9 or later");
         assertThat(state.lastReadableVersion()).isEqualTo(2);
-        assertThat(state.clusterId()).isEqualTo("a");
+        assertThat(state.clusterIds()).containsExactly("a");
         assertThat(finishFiles(state, createFile("a", 5, null)).isComplete()).isFalse();
         assertThat(finishFiles(state, createFile("a", 9, null)).isComplete()).isTrue();
     }
@@ -106,7 +121,7 @@ class RestoreStateTest {
     @Test
     void decodesWhatItEncodes() {
         RestoreState state = new RestoreState(
-                1, 2, "a", 9, 3, loadFiles(createFile("a", 5, 0)).exports());
+                1, 2, List.of("a", "b"), 9, 3, loadFiles(createFile("a", 5, 0)).exports());
         byte[] bytes = RestoreState.encodeNullable(state, new ByteWriter()).toByteArray();
 
         assertThat(RestoreState.decodeNullable(new ByteReader(bytes))).isEqualTo(state);
