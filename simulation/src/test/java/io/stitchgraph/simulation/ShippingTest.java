@@ -149,6 +149,45 @@ class ShippingTest {
         assertThat(script.getCounter("checkpoints_restored")).isGreaterThanOrEqualTo(originIds.size());
     }
 
+    /** The destination's files have the edge with a later version, so its search for repeats finds it. */
+    @Test
+    void keepsFirstVersionOfAnEdgeWhoseRepeatArrivesFirst() {
+        isDropped = sent -> sent.isShipmentTo(DESTINATION) && originIds.contains(sent.senderId());
+        TextEdge edge = createEdge("card", DESTINATION);
+        long firstVersion = writeEdges(List.of(edge));
+        script.writeEdge(script.getLeaderId(THIRD), edge.source(), edge.target());
+        for (int index = 0; index < 100; index++) {
+            TextEdge filler = createEdge("x".repeat(100) + index, DESTINATION);
+            script.writeEdge(script.getLeaderId(THIRD), filler.source(), filler.target());
+        }
+        script.runFor(Duration.ofSeconds(3));
+
+        isDropped = _ -> false;
+        script.runFor(Duration.ofSeconds(1));
+
+        assertThat(exportEdges(readerId, DESTINATION, new ReadMode.Pinned(firstVersion)))
+                .containsExactly(edge);
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void shipsAnOutboxAfterEveryReplicaOfItsOriginHasBeenRebuilt() {
+        isDropped = sent -> sent.isShipmentTo(DESTINATION);
+        IntStream.range(0, 100).forEach(index -> writeEdges(List.of(createEdge("x".repeat(100) + index, DESTINATION))));
+        for (int serverId : originIds) {
+            wipeServers(script, List.of(serverId));
+            script.cluster.startServer(serverId);
+            script.cluster.waitUntilReady();
+        }
+        assertThat(getOutboxBytes(gatewayId)).isPositive();
+
+        isDropped = _ -> false;
+        script.runFor(Duration.ofSeconds(2));
+
+        assertThat(exportEdges(readerId, DESTINATION, ReadMode.FRESH)).hasSize(100);
+        script.recoverAndAudit();
+    }
+
     /** The origin stops at the acknowledgement, so its outbox is still empty, and it has stated that to the root. */
     @Test
     void refusesOnlyNewerEdgeReadsWhileAnOriginWithUnshippedEdgesIsDown() {
