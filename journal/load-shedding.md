@@ -57,9 +57,24 @@ If a refusal costs the share r of an answer, n times the capacity leaves a goodp
 | --- | --- |
 | Reject locally with a probability that follows the refused share | Not built. It reacts over its averaging period, and so does the recovery. |
 | A token bucket that refusals drain | Not built. While it has tokens, the whole flood passes for a round trip. |
-| **A window of calls in flight, which a refusal shrinks by 1 and a success grows by 0.5** | Chosen. Responses clock it, and refusals settle at half of the successes. |
+| **A window of calls in flight, which a refusal shrinks by 1 and a success grows by 0.1** | Chosen. Responses clock it, and refusals settle at a tenth of the successes. |
 
-A growth of 0.25 was tried first. It needed about 300 ms to regrow after each pause of a server.
+A fixed growth of 0.25 was tried first. It needed about 300 ms to regrow after each pause of a server. These are three runs of each later version, with the documented commands, in percent of the capacity:
+
+| Window | Stream, 3 times | Stream, 10 times | HTTP, 3 times | HTTP, 10 times |
+| --- | --- | --- | --- | --- |
+| Growth of 0.5 | 91, 87, 78 | 87, 25, 86 | 51, 57, 60 | 56, 66, 64 |
+| **Growth of 0.1, and of 1 after 100 ms without a failure. A backlog that expires unsent starts the limit.** | 84, 81, 87 | 79, 71, 84 | 64, 72, 52 | 74, 71, 53 |
+
+The run with 25% ended in 4 s without an answer, and its generator fell behind. The guess was that calls expired in the client, so that no refusal renewed the limit. Three runs
+without that collapse do not prove it. The other differences are within the noise.
+
+**The target of 80% is missed over HTTP, and only about met on the stream.** Two guesses remain untested. A request that waits in a socket is invisible to the model, which matters when the
+HTTP thread is the bottleneck. And the capacity is the best 3 s of a ramp, while a spike's 10 s include the pauses of background work. The capacity itself was 14% below that of 0.5.0 on the stream, and 26% over HTTP.
+The write path changed too, so the share of the admission in that is unknown. A run with the queue disabled would show it.
+
+In stalls on three real servers at 1,500 payments a second, with and without retries, the two servers that were scraped sent no 429. The stalls were pauses of 150 to 500 ms of one, two and all
+servers, and a kill. They cost 0 to 0.31 s of traffic, against 0.10 to 0.41 s with 0.5.0, in one run each.
 
 The client had a collapse of its own. Its calls in flight were in a map with linear probing, where consecutive ids form one run that each removal scanned. With a `HashMap`, one client that was
 offered 160,000 payments a second completed 72,000 instead of 38,500.
