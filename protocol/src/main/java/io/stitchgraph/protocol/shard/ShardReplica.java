@@ -303,7 +303,7 @@ public final class ShardReplica implements StateMachine {
     public void handleUpdate(ShardUpdate update) {
         if (leadership != null && ShardRecoveryCheck.contradictsLog(update, log)) {
             // Either this leader is deposed, or an earlier one has reported a lost entry after this one's check.
-            startRecoveryCheck();
+            startRecoveryCheck(update.version());
         } else if (leadership != null) {
             leadership.leader().handleAssignments(update);
         }
@@ -461,14 +461,14 @@ public final class ShardReplica implements StateMachine {
             stopLeading();
         }
         if (leadership == null && replica.isLeader() && log.isRestored()) {
-            startRecoveryCheck();
+            startRecoveryCheck(0);
         }
     }
 
-    private void startRecoveryCheck() {
+    private void startRecoveryCheck(long minRootVersion) {
         stopLeading();
         recoveryCheck = new ShardRecoveryCheck(
-                context, shardId, replica, log, follower, this::startLeading, this::handleFailedCheck);
+                context, shardId, replica, log, follower, minRootVersion, this::startLeading, this::handleFailedCheck);
     }
 
     private boolean canServeDeltas() {

@@ -55,6 +55,7 @@ public final class ShardRecoveryCheck {
     private final ShardLog log;
     private final DeltaFollower follower;
     private final LabelStore labels;
+    private final long minRootVersion;
     private final Runnable onPassed;
     private final Runnable onFailed;
     private final CoalescingTask task;
@@ -86,13 +87,17 @@ public final class ShardRecoveryCheck {
     /** The rounds in which the log was complete, but no known delta history was. */
     private int shortHistoryRoundCount;
 
-    /** @param onFailed is called in each round after the log has fallen short */
+    /**
+     * @param minRootVersion an answer from before this version is a late copy, which does not show the latest cut
+     * @param onFailed is called in each round after the log has fallen short
+     */
     public ShardRecoveryCheck(
             ServerContext context,
             int shardId,
             Replica replica,
             ShardLog log,
             DeltaFollower follower,
+            long minRootVersion,
             Runnable onPassed,
             Runnable onFailed) {
         this.replica = replica;
@@ -103,6 +108,7 @@ public final class ShardRecoveryCheck {
         this.log = log;
         this.follower = follower;
         labels = follower.getLabels();
+        this.minRootVersion = minRootVersion;
         this.onPassed = onPassed;
         this.onFailed = onFailed;
         task = new CoalescingTask(context, this::sendMessages);
@@ -188,7 +194,7 @@ public final class ShardRecoveryCheck {
     }
 
     public void handleAssignments(ShardUpdate update, long trimmedVersion) {
-        if (mismatchNonce != 0) {
+        if (mismatchNonce != 0 || update.version() < minRootVersion) {
             return;
         }
         rootVersion = update.version();
