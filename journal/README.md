@@ -20,7 +20,6 @@ time of writing, so its class names may have changed since. [The manual](../READ
 ## Writes and reads
 
 - [The short write path](write-path.md)
-- [Logging a payment where it arrives, and shipping its edges](local-log.md)
 - [The latency of a write with its check](latency.md)
 - [Confirming the version of a fresh read](read-version.md)
 - [Reading before the version is known](change-digest.md)
@@ -30,13 +29,14 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Placeholder ids](placeholders.md)
 - [Frames in a large cluster](relay-pacing.md)
 - [Latency on 200 machines](large-cluster-latency.md)
+- [Logging a payment where it arrives, and shipping its edges](local-log.md)
 
 ## Edge storage
 
 - [Edge store: our own sorted runs instead of RocksDB](edge-store.md)
 - [Edge store: packed files that merges replace one by one](edge-store-layout.md)
-- [Edge store: both directions, removals, periods and repeats](edge-directions-and-removal.md)
 - [Checkpoints, compaction and the log's latency](background-io.md)
+- [Edge store: both directions, removals, periods and repeats](edge-directions-and-removal.md)
 
 ## Replication and recovery
 
@@ -74,9 +74,11 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Many servers on one machine](shared-machines.md)
 - [Full disks, full memory and fixed limits](capacity-limits.md)
 - [One memory budget](memory-budget.md)
-- [Admitting checks by their predicted delay](load-shedding.md)
 - [Overload on real processes](overload.md)
 - [Bulk work yields to checks](bulk-queue.md)
+- [Admitting checks by their predicted delay](load-shedding.md)
+- [One migration with every server](migration.md)
+- [Rolling upgrades](rolling-upgrades.md)
 
 ## Server process
 
@@ -95,11 +97,12 @@ time of writing, so its class names may have changed since. [The manual](../READ
 
 - [The Java client's transport and failover](client-transport.md)
 - [The Java client's streams, routing and deadlines](client-routing.md)
-- [New addresses of a host name](client-addresses.md)
 - [Parsing, header detection and resuming in import](import-parsing.md)
 - [Key columns and input formats in import](import-key-columns.md)
-- [Rules for each row instead of guesses from a sample](import-row-rules.md)
 - [A restore that is whole or refuses](restore.md)
+- [New addresses of a host name](client-addresses.md)
+- [Rules for each row instead of guesses from a sample](import-row-rules.md)
+- [An export only adds](exports-only-add.md)
 
 ## Testing
 
@@ -116,6 +119,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [The test suite's time](test-suite-time.md)
 - [Changes to existing tests](changed-tests.md)
 - [What a review of the code found](code-review.md)
+- [Packages by subject](package-layout.md)
 
 ## Measurements and leads of past releases
 
@@ -129,5 +133,5 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Times of the commands](command-runs.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md)
 - [The leads of 0.4.0](leads-of-0.4.0.md)
-- [Open leads of 0.5.0](leads-of-0.5.0.md)
+- [The leads of 0.5.0](leads-of-0.5.0.md)
 - [Leads on overloaded servers and links](leads-of-overload.md)
