@@ -40,6 +40,12 @@ Only the root, which has no witness, writes a record now (`RecreatedServerTest.r
 
 The marker has the same gap, which the same script shows with a server that moves to another machine and back. It is open, and an expected failure.
 
+A start with a marker first accepted any report of the confirmer, as the marker's own confirmation does. But that confirmation relies on a claim at a majority of the
+other voters, and a run from a record may have its claim at the confirmer alone. A ran on another machine with B, then returned to the first one while B's disk was empty or old:
+A and C formed a verified majority without the later entries, and without a recovery check. The confirmer must now be verified. That blocks no start,
+because a majority plus an unverified confirmer is ordinary evidence (`CleanStopTest.requiresRecoveryBesideEmptyOrOldConfirmerDespiteMarker`).
+This ensures the check and its gap, but cannot restore the writes. With three servers, both of their disks are gone, and the check finds no trace.
+
 ## How much the tests detect
 
 Each rule was removed in turn. The random schedules are the 150 seeds of `FaultScheduleTest` with clean stops.

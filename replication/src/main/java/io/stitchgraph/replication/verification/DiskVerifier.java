@@ -355,20 +355,19 @@ public final class DiskVerifier {
     }
 
     /**
-     * Returns whether evidence has the confirmer and a bare majority. Unless the marker vouches for this disk, the proof
-     * rests on their disks, so they must be verified: copies of all disks then still start with a {@link Recovery}.
+     * Returns whether evidence has the verified confirmer and a bare majority. Only the confirmer need know of a later
+     * run, so an empty or old disk there proves nothing. Unless the marker matches this disk, the other peers must be
+     * verified too: copies of all disks then still start with a {@link Recovery}.
      */
     private boolean confirmsStop(Map<Integer, Evidence> evidence, Membership membership) {
-        if (!evidence.containsKey(confirmerId) || isContradicted()) {
+        if (!hasDiskState(evidence, confirmerId, DiskState.VERIFIED) || isContradicted()) {
             return false;
         }
         if (hasStartedOnCurrentDisk) {
             return membership.hasMajority(
                     id -> evidence.containsKey(id) && !hasDiskState(evidence, id, DiskState.LOST));
         }
-        return hasDiskState(evidence, confirmerId, DiskState.VERIFIED)
-                && membership.hasMajority(
-                        id -> id == context.serverId || hasDiskState(evidence, id, DiskState.VERIFIED));
+        return membership.hasMajority(id -> id == context.serverId || hasDiskState(evidence, id, DiskState.VERIFIED));
     }
 
     /** A log from an abandoned history can end above the required position. The majority can elect a leader without it. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server A stops cleanly while C is absent, so its stop record names B as the confirmer. */
@@ -185,6 +186,137 @@ class CleanStopTest {
         cluster.startServer(A);
         cluster.startServer(C);
         assertNoLeader(cluster, "waiting for reports from server 1");
+    }
+
+    /** The confirmer's disk lacks the later run's claim, so its report must not spare the group a recovery. */
+    @ParameterizedTest
+    @CsvSource({"3, false", "3, true", "5, false", "5, true"})
+    void requiresRecoveryBesideEmptyOrOldConfirmerDespiteMarker(int voterCount, boolean isEmpty) {
+        TestCluster cluster = startGroup(voterCount);
+        int majority = voterCount / 2 + 1;
+        IntStream.range(majority, voterCount)
+                .forEach(id -> cluster.getServer(id).crash());
+        cluster.stopCleanly(A);
+        SimulatedDisk.Snapshot confirmerDisk = cluster.getServer(B).getDisk().takeSnapshot();
+        cluster.getServer(A).moveToOtherMachine();
+        cluster.startServer(A);
+        cluster.commitEntries(5, 8);
+        IntStream.range(0, majority).forEach(id -> cluster.getServer(id).crash());
+        cluster.getServer(A).moveToOtherMachine();
+        cluster.getServer(B).losePower();
+        if (isEmpty) {
+            cluster.getServer(B).getDisk().wipe();
+        } else {
+            cluster.getServer(B).getDisk().restoreSnapshot(confirmerDisk);
+        }
+        // Only heartbeats pass: the test's state machine has no recovery check, so a leader would overwrite entries.
+        cluster.setMessageFilter((_, _, _) -> false);
+        List.of(A, B).forEach(cluster::startServer);
+        cluster.runForMillis(3000);
+        assertThat(cluster.getReplica(A, 0).isVerified()).isFalse();
+        IntStream.range(majority, voterCount).forEach(cluster::startServer);
+        cluster.waitUntil("verification", () -> cluster.getReplica(A, 0).isVerified());
+        long term = cluster.getReplica(A, 0).getTerm();
+        assertThat(Recovery.findBetween(0, Math.toIntExact(term))).isEqualTo(Recovery.WITHOUT_MAJORITY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresEmptiedConfirmerWithAllVoters(boolean hasMarker) {
+        TestCluster cluster = startGroupWithStopRecord();
+        if (!hasMarker) {
+            cluster.getServer(A).losePower();
+        }
+        cluster.getServer(B).crash();
+        cluster.getServer(B).getDisk().wipe();
+        cluster.startAll();
+        cluster.commitEntries(1, 8);
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(6);
+    }
+
+    /** The confirmer's disk is from before the later run, and the only other voter with the claim is down. */
+    @Test
+    void refusesCopyFromStopBesideOldConfirmer() {
+        TestCluster cluster = startGroupWithStopRecord();
+        SimulatedDisk.Snapshot stoppedDisk = cluster.getServer(A).getDisk().takeSnapshot();
+        SimulatedDisk.Snapshot confirmerDisk = cluster.getServer(B).getDisk().takeSnapshot();
+        cluster.startServer(A);
+        cluster.commitEntries(5, 8);
+        cluster.getServer(B).losePower();
+        cluster.getServer(B).getDisk().restoreSnapshot(confirmerDisk);
+        restoreDisk(cluster, stoppedDisk);
+        cluster.startServer(B);
+        assertNoLeader(cluster, "waiting for reports from server 1");
+    }
+
+    /** The later run has bypassed the confirmer, so the copy must learn of it from its third voter. */
+    @Test
+    void refusesCopyFromStopAfterRunWithoutConfirmerAmongFiveVoters() {
+        TestCluster cluster = startGroup(5);
+        List.of(3, 4).forEach(id -> cluster.getServer(id).crash());
+        stopAndDeleteMarker(cluster, A);
+        SimulatedDisk.Snapshot stoppedDisk = cluster.getServer(A).getDisk().takeSnapshot();
+        cluster.getServer(B).crash();
+        List.of(3, 4, A).forEach(cluster::startServer);
+        cluster.waitUntil("verification", () -> cluster.getWaitReason(A) == null);
+        cluster.getServer(C).crash();
+        cluster.commitEntries(5, 8);
+        List.of(3, 4).forEach(id -> cluster.getServer(id).crash());
+        restoreDisk(cluster, stoppedDisk);
+        List.of(B, C).forEach(cluster::startServer);
+        assertNoLeader(cluster, "the disk is empty, old or damaged");
+        cluster.startAll();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(10);
+    }
+
+    /** The confirmer is replaced while A is stopped, and later returns with a membership that still has it. */
+    @Test
+    void refusesCopyFromStopBesideReplacedConfirmer() {
+        int addedId = 3;
+        TestCluster cluster = new TestCluster(1, 4, List.of(List.of(A, B, C))).startAll();
+        cluster.commitEntries(5, 8);
+        cluster.getServer(C).crash();
+        stopAndDeleteMarker(cluster, A);
+        SimulatedDisk.Snapshot stoppedDisk = cluster.getServer(A).getDisk().takeSnapshot();
+        cluster.startServer(C);
+        cluster.setTargetVoters(0, List.of(A, B, C, addedId));
+        cluster.waitUntil("the addition", () -> cluster.hasReachedTarget(0));
+        cluster.setTargetVoters(0, List.of(A, C, addedId));
+        cluster.waitUntil("the removal", () -> cluster.hasReachedTarget(0));
+        cluster.getServer(B).crash();
+        cluster.startServer(A);
+        cluster.awaitConvergence();
+        cluster.getServer(C).crash();
+        cluster.commitEntries(5, 8);
+        cluster.getServer(addedId).crash();
+        restoreDisk(cluster, stoppedDisk);
+        List.of(B, C).forEach(cluster::startServer);
+        assertNoLeader(cluster, "the disk is empty, old or damaged");
+        cluster.startAll();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(10);
+    }
+
+    /** A real stop is announced first, which prevents this cycle. Neither record can confirm the other. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForAllVotersIfRecordsNameEachOther(boolean hasMarker) {
+        TestCluster cluster = startGroup(3);
+        cluster.getServer(C).crash();
+        cluster.runForMillis(500);
+        List.of(A, B)
+                .forEach(id ->
+                        cluster.getServer(id).execute(() -> cluster.getHost(id).recordStop(0, () -> {})));
+        cluster.runForMillis(1000);
+        for (int serverId : List.of(A, B)) {
+            cluster.getServer(serverId).crash();
+            if (!hasMarker) {
+                cluster.getServer(serverId).losePower();
+            }
+        }
+        List.of(A, B).forEach(cluster::startServer);
+        assertNoLeader(cluster, "waiting for reports from server 1");
+        assertThat(cluster.getWaitReason(B)).contains("waiting for reports from server 0");
+        cluster.startAll();
     }
 
     /** Copies of all disks begin a second history, whose leader must check its log against the cluster. */
