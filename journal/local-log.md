@@ -81,6 +81,22 @@ Six real servers on one machine of 32 cores ran `bin/benchmark`, alternately, th
 
 Payments show no difference that these runs can resolve. **Batches cost nearly twice the CPU time.** In a profile on three servers, over half of the samples were in the edge store's workers, which now sort, write and search two entries for each edge. Filling the outbox had 11%, mostly to grow its buffers, and 5% once they were sized in advance. That change followed the runs above.
 
+At the full rate on a quiet machine, **the payments' p99 is 1.5 times that of 0.5.0.** These are alternating runs of 6f673c74 and 0309af92 on a virtual machine with 32 AMD EPYC cores, with
+`bin/benchmark --server-cpus 8-31 --client-cpus 0-7 --preload 4000000 --rate 300000 --warmup 20 --duration 30 --connections 8192`, which has 50% repeats and 12% of payments that merge. The sync time was not measured.
+The second column has every change since 0.5.0, so the local log's own share is unknown. No run had a miss or a wrong answer.
+
+| Measure | 0.5.0 | 0309af92 |
+| --- | --- | --- |
+| Write-then-check p50, ms | 4.4, 4.0, 3.9 | 5.3, 5.2, 4.1 |
+| p99 | 11.0, 10.9, 10.2 | 17.1, 16.8, 13.8 |
+| p99.9 | 18.9, 18.5, 16.8 | 23.8, 24.3, 20.2 |
+| Fresh read p99 | 4.3, 3.7, 3.7 | 6.6, 6.3, 5.3 |
+| Server CPU for each payment, µs | 120, 120, 120 | 138, 136, 137 |
+
+The first guess was that large shipments delay the payments that share their log entries. With `FULL_SHIPMENT_BYTES` at 16 KiB instead of 128, and runs of 20 s, the p99 was 23.6, 14.9 and 14.5 ms against
+43.5, 16.4 and 16.4. The host withheld CPU time in the first pair. So smaller shipments may explain a quarter of the loss, for 3% more CPU time. The constant is unchanged until a profile has found the rest. Reads
+have slowed by the same factor although they pass no log, which points to the event loop or to competition for the cores.
+
 ## What went wrong
 
 - **A new edge is in a log three times:** as a write, and in two shipments. A group whose follower caught up was limited to 10 MB/s, so it took half as many new edges then. At 20 MB/s, a follower with a round trip of 80 ms never caught up, so the limit now [follows the follower](catch-up.md#a-limit-that-follows-the-follower).
