@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
+import io.stitchgraph.protocol.message.RecoveryEpochsMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.replication.message.Heartbeat;
 import io.stitchgraph.replication.message.Message.AppendRequest;
@@ -49,6 +50,7 @@ final class FrameCounts {
                 types.add(type);
             }
             case CallResponse response -> types.add(typesByCallId.getOrDefault(response.callId(), "Call") + "Response");
+            case RecoveryEpochsMessage.Stamp _ -> {}
             case StreamMessage.Forward forward -> addType(forward.command(), types);
             case Message.Replication replication -> addRaftType(replication, types);
             default -> types.add(message.getClass().getSimpleName());

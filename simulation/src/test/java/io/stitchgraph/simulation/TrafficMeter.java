@@ -33,10 +33,12 @@ import java.util.stream.LongStream;
  * </pre>
  */
 public final class TrafficMeter {
-    private static final Duration WARMUP = Duration.ofMillis(150);
+    private static final Duration WARMUP = Duration.ofMillis(300);
     private static final Duration MEASUREMENT = Duration.ofMillis(250);
-    /** An idle edge store writes its edges to run files, and only there are repeats found. */
-    private static final Duration FLUSH_DELAY = Duration.ofSeconds(21);
+    /** Servers measure their round trips, which bound the pacing, only while there are checks. */
+    private static final Duration PROBING_DELAY = Duration.ofSeconds(4);
+
+    private static final int PROBING_EDGE_RATE = 500;
 
     /** The frames that ship the preloaded edges belong to no measurement. */
     private static final Duration SHIPPING_DELAY = Duration.ofSeconds(1);
@@ -98,7 +100,8 @@ public final class TrafficMeter {
             meter.sendWrite(PRELOAD_REQUEST_PAYMENTS);
             meter.cluster.getScheduler().runFor(Duration.ofMillis(5));
         }
-        meter.cluster.getScheduler().runFor(FLUSH_DELAY);
+        meter.startLoad(PROBING_EDGE_RATE, 0, PROBING_DELAY);
+        meter.cluster.getScheduler().runFor(PROBING_DELAY);
         Traffic traffic =
                 meter.measureTraffic(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), MEASUREMENT);
         System.out.printf("%s%n%s%n%s%n", meter.frameTypes.formatRates(MEASUREMENT), traffic, meter.takeLatencies());

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -265,11 +266,24 @@ public final class ClusterView {
                 .filter(index -> index >= 0)
                 .findFirst()
                 .orElse(serverId);
+        Set<Integer> otherZoneIds = findOtherZoneIds();
         Arrays.setAll(nearestHosts, shardId -> {
             List<Integer> hosts = placement.shards().get(shardId).target();
-            List<Integer> choices = excludeIds(excludeIds(hosts, avoidedIds), busyIds);
+            List<Integer> choices = excludeIds(excludeIds(excludeIds(hosts, avoidedIds), otherZoneIds), busyIds);
             return hosts.contains(serverId) ? serverId : choices.get(rank % choices.size());
         });
+    }
+
+    private Set<Integer> findOtherZoneIds() {
+        String zone = placement.servers().stream()
+                .filter(server -> server.id() == serverId)
+                .map(ServerAddress::zone)
+                .findFirst()
+                .orElse(null);
+        return placement.servers().stream()
+                .filter(server -> !server.zone().equals(zone))
+                .map(ServerAddress::id)
+                .collect(Collectors.toSet());
     }
 
     /** Returns serverIds in increasing order, without excludedIds unless that leaves none. */
@@ -282,8 +296,8 @@ public final class ClusterView {
 
     /**
      * Returns this server if it hosts the shard, or else the host of its own rank, so that lookups share frames and
-     * flow both ways on a connection. It leaves out avoided servers, and in a cluster with relays also those and the
-     * root's preferred leader, which handle the most frames.
+     * flow both ways on a connection. It leaves out avoided servers, then those of other zones, and in a cluster with
+     * relays also those and the root's preferred leader, which handle the most frames.
      */
     public int getNearestHost(int shardId) {
         return nearestHosts[shardId];

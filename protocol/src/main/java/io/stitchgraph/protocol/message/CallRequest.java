@@ -11,6 +11,11 @@ public record CallRequest(long callId, int groupId, GroupRequest groupRequest) i
     }
 
     @Override
+    public boolean canWait() {
+        return true;
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
         MessageCodec.encode(groupRequest, writer.writeLong(callId).writeVarint(groupId));
     }

@@ -46,6 +46,11 @@ public record CallResponse(long callId, Status status, long value, Bytes payload
     }
 
     @Override
+    public boolean canWait() {
+        return true;
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
         payload.encode(writer.writeLong(callId).writeVarint(status.ordinal()).writeVarint(value));
     }

@@ -7,6 +7,11 @@ import io.stitchgraph.platform.ByteWriter;
 public interface Message {
     void encode(ByteWriter writer);
 
+    /** Returns whether a busy server may hold this message for up to a round trip, so that it shares a frame. */
+    default boolean canWait() {
+        return false;
+    }
+
     /** A message of the replication module. */
     record Replication(Bytes payload) implements Message {
         static Replication decode(ByteReader reader) {

@@ -6,14 +6,16 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Network;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends messages. All that one iteration of the event loop sends to one server leave as one frame. A message to this
- * server is delivered later in the same iteration, without encoding. Owned by the event loop.
+ * server is delivered later in the same iteration, without encoding. Under load, a frame of messages that {@link
+ * Message#canWait} is held until the next tick of the {@link FramePacer}'s interval, unless its link has been idle. Owned by the
+ * event loop.
  */
 public final class Messenger {
     /** The stamp of a data directory from release 0.5.0 or earlier. Such a server exchanges only a {@link MigrationMessage}. */
@@ -29,6 +31,9 @@ public final class Messenger {
     private static final int STAMPED_FRAME = 4;
 
     private static final int FLUSH_BYTES = 256 << 10;
+
+    /** The cost of a frame of this size is mostly that of its bytes, so holding it saves nothing. */
+    private static final int MAX_HELD_BYTES = 32 << 10;
 
     /** Receives messages. */
     public interface Handler {
@@ -53,17 +58,34 @@ public final class Messenger {
         void handleOtherStamp(int senderId, long peerStamp, List<Message> messages);
     }
 
+    /** The open frame to one server. */
+    private static final class Outbox {
+        final int destinationId;
+        ByteWriter frame = new ByteWriter();
+        boolean isListed;
+        boolean isUrgent = true;
+        long flushNanos;
+
+        Outbox(int destinationId) {
+            this.destinationId = destinationId;
+        }
+    }
+
     private final int serverId;
     private final EventLoop loop;
     private final Network network;
     private final Handler handler;
-    private final Int2ObjectOpenHashMap<ByteWriter> outboxes = new Int2ObjectOpenHashMap<>();
-    private final IntArrayList unflushedServerIds = new IntArrayList();
+    private final Int2ObjectOpenHashMap<Outbox> outboxes = new Int2ObjectOpenHashMap<>();
+    private final ObjectArrayList<Outbox> openOutboxes = new ObjectArrayList<>();
+    private final FramePacer pacer;
+    private final Runnable tickTask = this::handleTick;
     private final Runnable flushTask = this::flushWhenQuiet;
     private Filter filter = new Filter() {};
     private StampListener stampListener = (_, _, _) -> {};
     private long stamp = FOUNDING_STAMP;
     private boolean isFlushScheduled;
+    private boolean isTickScheduled;
+    private long tickNanos;
     private boolean hasDeferredTask;
     private long frameCount;
     private long messageCount;
@@ -74,6 +96,13 @@ public final class Messenger {
         this.loop = loop;
         this.network = network;
         this.handler = handler;
+        tickNanos = loop.getNanoTime();
+        pacer = new FramePacer(tickNanos);
+    }
+
+    /** Sets the typical round trip to nearby servers, which bounds the pacing. 0 turns it off. */
+    public void setRoundTripNanos(long roundTripNanos) {
+        pacer.setRoundTripNanos(roundTripNanos);
     }
 
     public void setFilter(Filter filter) {
@@ -101,22 +130,14 @@ public final class Messenger {
         if (stamp == NO_STAMP && !(message instanceof MigrationMessage)) {
             return;
         }
-        ByteWriter outbox = outboxes.computeIfAbsent(destinationId, _ -> new ByteWriter());
-        if (outbox.getLength() == 0) {
-            writeStamp(outbox);
-            unflushedServerIds.add(destinationId);
-            Message header = filter.createHeader(destinationId);
-            if (header != null) {
-                MessageCodec.encode(header, outbox);
-            }
-        }
-        MessageCodec.encode(message, outbox);
+        Outbox outbox = openOutbox(destinationId);
+        MessageCodec.encode(message, outbox.frame);
         messageCount++;
-        if (outbox.getLength() >= FLUSH_BYTES) {
-            flushOutbox(destinationId);
-        } else if (!isFlushScheduled) {
-            isFlushScheduled = true;
-            loop.runAfterBatch(flushTask);
+        outbox.isUrgent |= !message.canWait() || outbox.frame.getLength() >= MAX_HELD_BYTES;
+        if (outbox.frame.getLength() >= FLUSH_BYTES) {
+            flushOutbox(outbox, loop.getNanoTime());
+        } else {
+            scheduleFlush();
         }
     }
 
@@ -185,6 +206,38 @@ public final class Messenger {
                 : frame.writeByte(STAMPED_FRAME).writeLong(stamp);
     }
 
+    private Outbox openOutbox(int destinationId) {
+        Outbox outbox = outboxes.get(destinationId);
+        if (outbox == null) {
+            outbox = new Outbox(destinationId);
+            outboxes.put(destinationId, outbox);
+        }
+        if (!outbox.isListed) {
+            outbox.isListed = true;
+            openOutboxes.add(outbox);
+        }
+        if (outbox.frame.getLength() == 0) {
+            writeStamp(outbox.frame);
+            Message header = filter.createHeader(destinationId);
+            if (header != null) {
+                MessageCodec.encode(header, outbox.frame);
+            }
+        }
+        return outbox;
+    }
+
+    private void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            loop.runAfterBatch(flushTask);
+        }
+    }
+
+    private void handleTick() {
+        isTickScheduled = false;
+        scheduleFlush();
+    }
+
     private void flushWhenQuiet() {
         if (hasDeferredTask) {
             hasDeferredTask = false;
@@ -192,27 +245,53 @@ public final class Messenger {
             return;
         }
         isFlushScheduled = false;
-        flushOutboxes();
+        long nowNanos = loop.getNanoTime();
+        long intervalNanos = pacer.computeIntervalNanos(nowNanos);
+        if (nowNanos - tickNanos >= intervalNanos) {
+            tickNanos = nowNanos;
+            flushOutboxes(nowNanos, 0);
+        } else {
+            flushOutboxes(nowNanos, intervalNanos);
+        }
+        if (!openOutboxes.isEmpty() && !isTickScheduled) {
+            isTickScheduled = true;
+            loop.schedule(tickNanos + intervalNanos - nowNanos, tickTask);
+        }
     }
 
     /** Sends the open frames now, so that later messages get a new header. */
     public void flushOutboxes() {
-        for (int index = 0; index < unflushedServerIds.size(); index++) {
-            flushOutbox(unflushedServerIds.getInt(index));
-        }
-        unflushedServerIds.clear();
+        flushOutboxes(loop.getNanoTime(), 0);
     }
 
-    private void flushOutbox(int destinationId) {
-        ByteWriter outbox = outboxes.get(destinationId);
-        if (outbox == null || outbox.getLength() == 0) {
+    /** Sends the urgent frames, and those whose link has been idle for idleNanos. */
+    private void flushOutboxes(long nowNanos, long idleNanos) {
+        int heldCount = 0;
+        for (int index = 0; index < openOutboxes.size(); index++) {
+            Outbox outbox = openOutboxes.get(index);
+            if (outbox.isUrgent || nowNanos - outbox.flushNanos >= idleNanos) {
+                flushOutbox(outbox, nowNanos);
+            }
+            outbox.isListed = outbox.frame.getLength() > 0;
+            if (outbox.isListed) {
+                openOutboxes.set(heldCount++, outbox);
+            }
+        }
+        openOutboxes.size(heldCount);
+    }
+
+    private void flushOutbox(Outbox outbox, long nowNanos) {
+        if (outbox.frame.getLength() == 0) {
             return;
         }
-        network.sendFrame(destinationId, outbox.getArray(), outbox.getLength());
+        network.sendFrame(outbox.destinationId, outbox.frame.getArray(), outbox.frame.getLength());
         frameCount++;
-        outbox.truncate(0);
-        if (outbox.getArray().length > 4 * FLUSH_BYTES) {
-            outboxes.remove(destinationId);
+        pacer.countFrame();
+        outbox.isUrgent = false;
+        outbox.flushNanos = nowNanos;
+        outbox.frame.truncate(0);
+        if (outbox.frame.getArray().length > 4 * FLUSH_BYTES) {
+            outbox.frame = new ByteWriter();
         }
     }
 }

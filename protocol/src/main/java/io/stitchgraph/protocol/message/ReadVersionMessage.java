@@ -6,6 +6,11 @@ import java.util.List;
 
 /** The messages that confirm the version of a fresh read. */
 public sealed interface ReadVersionMessage extends Message {
+    @Override
+    default boolean canWait() {
+        return true;
+    }
+
     /** Asks a root replica (isForRoot) for a {@link Vote}, or a relay for a {@link Confirmed} version. */
     record Query(long roundId, boolean isForRoot) implements ReadVersionMessage {
         static Query decode(ByteReader reader) {

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What the root's log holds. */
 public sealed interface RootCommand extends Message {
+    @Override
+    default boolean canWait() {
+        return true;
+    }
+
     /**
      * The graph changes of a shard's committed entries in (fromIndex, toIndex].
      *

@@ -65,6 +65,7 @@ public final class SpeedMonitor {
                 roundTripProber.computeRoundTripMicros(),
                 zoneProber.computeRoundTripMicros(),
                 syncMeter.measureSyncMicros(context.getNanoTime()));
+        context.messenger().setRoundTripNanos(1000 * latencies.roundTripMicros());
         return latencies;
     }
 

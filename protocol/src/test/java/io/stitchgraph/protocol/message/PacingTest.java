@@ -1,0 +1,81 @@
+package io.stitchgraph.protocol.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.cluster.RecordingServer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PacingTest {
+    private static final int PEER_COUNT = 10;
+    private static final int IDLE_PEER_ID = PEER_COUNT + 1;
+    private static final long ROUND_TRIP_NANOS = 3_000_000;
+    private static final int TASKS_PER_SECOND = 2000;
+
+    private final RecordingServer server = new RecordingServer(0, PEER_COUNT + 2, 25, 0);
+    private final Messenger messenger = server.context.messenger();
+    private long nextRoundId;
+
+    /** Sends each of peerCount servers a message twice a millisecond, and returns the number of frames. */
+    private long sendForOneSecond(int peerCount) {
+        long startCount = messenger.getFrameCount();
+        for (int index = 0; index < TASKS_PER_SECOND; index++) {
+            var query = new ReadVersionMessage.Query(nextRoundId++, true);
+            server.runTask(() -> {
+                for (int peerId = 1; peerId <= peerCount; peerId++) {
+                    messenger.send(peerId, query);
+                }
+            });
+        }
+        return messenger.getFrameCount() - startCount;
+    }
+
+    @Test
+    void keepsNearTheBudgetAndDeliversEveryMessageInOrder() {
+        messenger.setRoundTripNanos(ROUND_TRIP_NANOS);
+
+        assertThat(sendForOneSecond(PEER_COUNT)).isBetween(8000L, 10_500L);
+
+        server.runForMillis(ROUND_TRIP_NANOS / 1_000_000);
+        List<Long> roundIds = new ArrayList<>();
+        server.takeMessages(ReadVersionMessage.Query.class).stream()
+                .filter(sent -> sent.receiverId() == PEER_COUNT)
+                .forEach(sent -> roundIds.add(sent.message().roundId()));
+        assertThat(roundIds)
+                .isEqualTo(LongStream.range(0, TASKS_PER_SECOND).boxed().toList());
+    }
+
+    @Test
+    void holdsNothingBelowTheBudget() {
+        messenger.setRoundTripNanos(ROUND_TRIP_NANOS);
+
+        assertThat(sendForOneSecond(4)).isEqualTo(4 * TASKS_PER_SECOND);
+    }
+
+    @Test
+    void holdsNothingOnAFastNetwork() {
+        messenger.setRoundTripNanos(50_000);
+
+        assertThat(sendForOneSecond(PEER_COUNT)).isEqualTo(PEER_COUNT * TASKS_PER_SECOND);
+    }
+
+    @Test
+    void sendsAnUrgentMessageAndTheFirstOnAnIdleLinkAtOnce() {
+        messenger.setRoundTripNanos(ROUND_TRIP_NANOS);
+        for (int attempt = 0; attempt < 5; attempt++) {
+            sendForOneSecond(PEER_COUNT);
+            server.takeMessages(Message.class);
+
+            server.runTask(() -> {
+                messenger.send(1, new MonitorMessage.Probe(false, 0));
+                messenger.send(IDLE_PEER_ID, new ReadVersionMessage.Query(0, true));
+            });
+
+            assertThat(server.takeMessages(Message.class))
+                    .anyMatch(sent -> sent.message() instanceof MonitorMessage.Probe)
+                    .anyMatch(sent -> sent.receiverId() == IDLE_PEER_ID);
+        }
+    }
+}
