@@ -137,7 +137,7 @@ final class DemoScenario {
                 position,
                 new BenchmarkSettings.Preload(preloadEdgeCount, 1000, 8),
                 new BenchmarkSettings.Load(
-                        List.of((double) edgeRate), 1, WARMUP, duration, null, 0, 7.5, 10, false, false),
+                        List.of((double) edgeRate), 1, WARMUP, duration, null, 0, 7.5, 10, false, false, null),
                 Duration.ofSeconds(10),
                 1,
                 192,

@@ -6,10 +6,12 @@ import io.stitchgraph.workload.graph.GraphParameters;
 import io.stitchgraph.workload.graph.Slice;
 import io.stitchgraph.workload.load.BenchmarkSettings;
 import io.stitchgraph.workload.load.Protocol;
+import io.stitchgraph.workload.search.SearchLimits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 
 /** The options that shape a benchmark's load. Use it as a picocli mixin. */
@@ -137,6 +139,34 @@ final class LoadOptions {
             description = "Concurrent calls or HTTP connections, half of them for writes. Default: 3072.")
     private int connectionCount;
 
+    @ArgGroup(exclusive = false)
+    private @Nullable SearchOptions searchOptions;
+
+    private static final class SearchOptions {
+        @Option(
+                names = "--nearest-ban",
+                required = true,
+                description = "Search for the nearest ban with every write. A search that fails is a miss.")
+        boolean isEnabled;
+
+        @Option(names = "--max-hops", paramLabel = "N", description = "For --nearest-ban. Default: 4.")
+        int maxHops = 4;
+
+        @Option(names = "--max-degree", paramLabel = "N", description = "For --nearest-ban. Default: 30.")
+        int maxDegree = 30;
+
+        @Option(
+                names = "--max-lag-millis",
+                paramLabel = "N",
+                description = "For --nearest-ban; 0 makes the search fresh. Default: 2000.")
+        long maxLagMillis = 2000;
+
+        @Nullable
+        SearchLimits createLimits() {
+            return isEnabled ? new SearchLimits(maxHops, maxDegree, maxLagMillis) : null;
+        }
+    }
+
     BenchmarkSettings createSettings(GraphParameters graph, Slice slice, long position) {
         if (isClosedLoop ? edgeRates != null : concurrency != null) {
             throw new IllegalArgumentException("--saturate excludes --rate, and --concurrency needs --saturate");
@@ -151,7 +181,8 @@ final class LoadOptions {
                 edgesPerQuery,
                 listingRate,
                 listsGiant,
-                hasTimeline);
+                hasTimeline,
+                searchOptions == null ? null : searchOptions.createLimits());
         long coreCount = Runtime.getRuntime().availableProcessors();
         int loopCount = requireNonNullElse(
                 threadCount,

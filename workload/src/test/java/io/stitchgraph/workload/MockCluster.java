@@ -24,7 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
-/** HTTP servers on loopback that share one in-memory graph. It serves only its latest version, and can inject defects. */
+/** HTTP servers on loopback that share one in-memory graph. It can inject defects. Only neighbors and bans can be read at an earlier version. */
 public final class MockCluster implements AutoCloseable {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final int PAGE_SIZE = 300;
@@ -47,12 +47,16 @@ public final class MockCluster implements AutoCloseable {
     /** If not 0, each edge whose target's hash is a multiple of this is acknowledged but not stored. */
     public volatile int lostEdgeInterval;
 
+    public volatile boolean ignoresMaxDegree;
+
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<HttpServer> servers = new ArrayList<>();
     private final Map<String, Component> components = new HashMap<>();
     private final Set<String> bannedNodes = new HashSet<>();
     private final Map<JsonNode, Long> edgeVersions = new LinkedHashMap<>();
     private final List<ObjectNode> banChanges = new ArrayList<>();
+    private final Map<String, List<ObjectNode>> edgesByNode = new HashMap<>();
+    private final Map<String, Long> banVersions = new HashMap<>();
     private long version;
 
     static {
@@ -133,7 +137,18 @@ public final class MockCluster implements AutoCloseable {
                 response.put("version", ++version);
                 request.get("edges").forEach(this::addEdge);
                 describeNodes(request.path("check"), response);
+                if (request.has("nearestBan")) {
+                    searchBan(request.get("nearestBan"), (ObjectNode) response.at("/components/0"));
+                }
             }
+            case "/v1/neighbors" ->
+                response.putNull("componentId")
+                        .put("size", 0)
+                        .putNull("nextCursor")
+                        .putArray("edges")
+                        .addAll(edgesByNode.getOrDefault(query.get("node"), List.of()).stream()
+                                .filter(edge -> edge.get("version").asLong() <= Long.parseLong(query.get("version")))
+                                .toList());
             case "/v1/bans" -> {
                 response.put("version", ++version).putArray("skippedNodes");
                 request.get("nodes")
@@ -145,7 +160,15 @@ public final class MockCluster implements AutoCloseable {
                 response.put("connected", first != null && first == components.get(query.get("b")));
             }
             case "/v1/component" -> describeNode(query.get("node"), response);
-            case "/v1/components" -> describeNodes(request.get("nodes"), response);
+            case "/v1/components" -> {
+                describeNodes(request.get("nodes"), response);
+                long readVersion = Long.parseLong(query.getOrDefault("version", String.valueOf(version)));
+                for (JsonNode component : response.get("components")) {
+                    if (banVersions.getOrDefault(component.get("node").asText(), 0L) > readVersion) {
+                        ((ObjectNode) component).put("banned", false);
+                    }
+                }
+            }
             case "/v1/members" -> listMembers(query, response);
             case "/v1/export" -> {
                 return exportGraph();
@@ -168,7 +191,14 @@ public final class MockCluster implements AutoCloseable {
         if (lostEdgeInterval != 0 && edge.get("target").asText().hashCode() % lostEdgeInterval == 0) {
             return;
         }
-        edgeVersions.putIfAbsent(edge, version);
+        if (edgeVersions.putIfAbsent(edge, version) == null) {
+            ObjectNode stored = edge.<ObjectNode>deepCopy().put("version", version);
+            for (String end : List.of("source", "target")) {
+                edgesByNode
+                        .computeIfAbsent(edge.get(end).asText(), _ -> new ArrayList<>())
+                        .add(stored);
+            }
+        }
         Component source = addNode(edge.get("source").asText());
         Component target = addNode(edge.get("target").asText());
         if (source != target) {
@@ -182,12 +212,51 @@ public final class MockCluster implements AutoCloseable {
 
     private void changeBan(String key, boolean isBanned) {
         if (isBanned ? bannedNodes.add(key) : bannedNodes.remove(key)) {
+            banVersions.put(key, version);
             addNode(key).bannedCount += isBanned ? 1 : -1;
             banChanges.add(MAPPER.createObjectNode()
                     .put("node", key)
                     .put("banned", isBanned)
                     .put("version", version));
         }
+    }
+
+    private void searchBan(JsonNode limits, ObjectNode component) {
+        ObjectNode start = MAPPER.createObjectNode()
+                .put("found", true)
+                .put("hops", 0)
+                .put("skippedHubCount", 0)
+                .put("edgeVersion", version)
+                .put("lagMillis", 0);
+        start.putArray("nodes").add(component.get("node"));
+        start.putArray("edges");
+        List<ObjectNode> paths = new ArrayList<>(List.of(start));
+        Set<String> visited = new HashSet<>(Set.of(component.get("node").asText()));
+        for (int index = 0; index < paths.size(); index++) {
+            ObjectNode path = paths.get(index);
+            int hops = path.get("hops").asInt();
+            String node = path.get("nodes").get(hops).asText();
+            if (bannedNodes.contains(node)) {
+                component.set("nearestBan", path);
+                return;
+            }
+            List<ObjectNode> edges = edgesByNode.get(node);
+            boolean isHub = hops > 0
+                    && !ignoresMaxDegree
+                    && edges.size() > limits.get("maxDegree").asInt();
+            for (ObjectNode edge : isHub || hops == limits.get("maxHops").asInt() ? List.<ObjectNode>of() : edges) {
+                String neighbor = edge.get(edge.get("source").asText().equals(node) ? "target" : "source")
+                        .asText();
+                if (visited.add(neighbor)) {
+                    ObjectNode longer = path.deepCopy().put("hops", hops + 1);
+                    longer.withArrayProperty("nodes").add(neighbor);
+                    longer.withArrayProperty("edges").add(edge.deepCopy());
+                    paths.add(longer);
+                }
+            }
+        }
+        start.put("found", false).putNull("hops").putArray("nodes");
+        component.set("nearestBan", start);
     }
 
     private void describeNodes(JsonNode keys, ObjectNode response) {

@@ -90,6 +90,8 @@ final class CycleSchedule implements GrowthSchedule {
     static PlantedComponent createGiant(GraphParameters parameters, Slice slice, int giantIndex) {
         long baseId = NodeIds.getGiantBaseId(slice.index(), giantIndex);
         long seed = Hashing.hash(parameters.seed(), baseId);
-        return new TreeComponent(baseId, seed, Kind.GIANT, Long.MAX_VALUE, 0, parameters.hotKeyShare());
+        return parameters.shape() == GraphShape.HUBS
+                ? new HubComponent(baseId, seed)
+                : new TreeComponent(baseId, seed, Kind.GIANT, Long.MAX_VALUE, 0, parameters.hotKeyShare());
     }
 }

@@ -9,5 +9,7 @@ public enum GraphShape {
     /** Every small component is a ring whose last payment comes long after the others. */
     LATE_RINGS,
     /** Pairs of nodes that are joined into long paths. There is no giant. */
-    CHAINS
+    CHAINS,
+    /** Small components as in PAYMENTS, and a giant of strangers and rings that only hubs connect. */
+    HUBS
 }

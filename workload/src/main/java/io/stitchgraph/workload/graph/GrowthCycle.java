@@ -20,12 +20,12 @@ import java.util.Random;
 final class GrowthCycle {
     static final int SLOT_COUNT = 1 << 15;
     static final int MAX_CYCLE_SPAN = 16;
+    static final int MAX_RING_PAYMENTS = 12;
 
     private static final double MIN_LIFETIME_CYCLES = 1.0 / 64;
     private static final int MIN_SLOTS_BETWEEN_PAYMENTS = 16;
     private static final double RING_SHARE = 0.02;
     private static final int MIN_RING_PAYMENTS = 5;
-    private static final int MAX_RING_PAYMENTS = 12;
     private static final int MAX_LATE_RING_PAYMENTS = 100;
 
     /**

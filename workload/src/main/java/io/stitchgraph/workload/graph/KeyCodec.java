@@ -16,6 +16,9 @@ public final class KeyCodec {
     private static final List<byte[]> PREFIXES =
             List.of(toBytes("account:"), toBytes("card:"), toBytes("device:"), toBytes("address:"));
 
+    private static final byte[] IP_PREFIX = toBytes("ip:");
+
+    private final boolean hasCarrierIps;
     private final long salt;
     private final int keyLength;
 
@@ -34,11 +37,15 @@ public final class KeyCodec {
         // The shape PAYMENTS adds nothing, so that graphs of release 0.3.0 can be continued.
         salt = hash + Hashing.mix(parameters.shape().ordinal() + Hashing.mix(parameters.reservedPairCount()));
         keyLength = parameters.keyLength();
+        hasCarrierIps = parameters.shape() == GraphShape.HUBS;
     }
 
     public String formatKey(long nodeId) {
         byte[] key = new byte[keyLength];
-        byte[] prefix = PREFIXES.get((int) (nodeId & (PlantedComponent.CUSTOMER_NODES - 1)));
+        byte[] prefix =
+                hasCarrierIps && NodeIds.isGiant(nodeId) && HubComponent.isCarrierIp(NodeIds.getNodeIndex(nodeId))
+                        ? IP_PREFIX
+                        : PREFIXES.get((int) (nodeId & (PlantedComponent.CUSTOMER_NODES - 1)));
         System.arraycopy(prefix, 0, key, 0, prefix.length);
         long bits = Hashing.mix(nodeId) + salt;
         for (int offset = prefix.length; offset < keyLength; ) {

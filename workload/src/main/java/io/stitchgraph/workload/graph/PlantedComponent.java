@@ -5,7 +5,7 @@ package io.stitchgraph.workload.graph;
  * stepCount, and their kinds cycle through account, card, device and address. A step is a merging edge from one node to
  * its parent, which has a lower index.
  */
-public sealed interface PlantedComponent permits TreeComponent, ChainComponent {
+public sealed interface PlantedComponent permits TreeComponent, ChainComponent, HubComponent {
     /** The number of nodes of one customer: an account, a card, a device and an address. */
     int CUSTOMER_NODES = 4;
 
@@ -53,6 +53,11 @@ public sealed interface PlantedComponent permits TreeComponent, ChainComponent {
 
     /** Returns true if the node is banned together with its attach step. */
     boolean isBanned(long index);
+
+    /** The generator's label: returns true if the node belongs to a customer of a fraud ring, banned or not. */
+    default boolean isInRing(long index) {
+        return kind() == Kind.RING || kind() == Kind.LATE_RING;
+    }
 
     /** Returns the number of bans that belong to the first completedSteps steps. All are connected to node 0. */
     long countBans(long completedSteps);

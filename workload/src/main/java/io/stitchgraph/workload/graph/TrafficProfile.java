@@ -19,7 +19,9 @@ public enum TrafficProfile {
     HUGE_MERGE(0.12, 0.5, 0.8),
     CHECKOUT(0.03, 0.9, 0.2),
     LATE_RINGS(0.25, 0.4, 0.05),
-    CHAINS(1, 0, 0);
+    CHAINS(1, 0, 0),
+    /** Carrier IPs and shared addresses connect most customers, so only the distance to a ban identifies a ring. */
+    HUBS(0.36, 0.58, 0.6);
 
     /** Lasts for 50 million edges of which 60% join two existing components. */
     private static final long RESERVED_PAIR_COUNT = 10_000_000;
@@ -43,12 +45,17 @@ public enum TrafficProfile {
                 giantShare,
                 this == HUGE_MERGE ? 2 : 1,
                 this == HOT_KEY ? 0.9 : 0,
-                this == NEW_NODES ? 1 : MAX_COMPONENT_PAYMENTS,
+                switch (this) {
+                    case NEW_NODES -> 1;
+                    case HUBS -> GrowthCycle.MAX_RING_PAYMENTS;
+                    default -> MAX_COMPONENT_PAYMENTS;
+                },
                 this == LONG_KEYS ? GraphParameters.MAX_KEY_LENGTH : MIN_KEY_LENGTH,
                 switch (this) {
                     case CHECKOUT -> GraphShape.CHECKOUT;
                     case LATE_RINGS -> GraphShape.LATE_RINGS;
                     case CHAINS -> GraphShape.CHAINS;
+                    case HUBS -> GraphShape.HUBS;
                     default -> GraphShape.PAYMENTS;
                 },
                 this == CHAINS ? RESERVED_PAIR_COUNT : 0);

@@ -1,11 +1,14 @@
 package io.stitchgraph.workload.load;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stitchgraph.client.Component;
+import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.Page;
 import io.stitchgraph.workload.check.WrongAnswerException;
+import io.stitchgraph.workload.search.SearchAnswer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * element of "components" are read as if they were at the top level. A getter throws if its field was absent.
  */
 final class Answer {
-    private static final JsonFactory JSON = new JsonFactory();
+    private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final long ABSENT = -1;
 
     private long version = ABSENT;
@@ -29,6 +32,21 @@ final class Answer {
     private @Nullable String componentId;
     private @Nullable String nextCursor;
     private @Nullable List<String> members;
+    private @Nullable Search search;
+
+    /** The field "nearestBan". */
+    private static final class Search {
+        @Nullable
+        String errorCode;
+
+        @Nullable
+        Boolean isFound;
+
+        long edgeVersion = ABSENT;
+        long lagMillis;
+        List<String> nodes = List.of();
+        List<Edge> edges = List.of();
+    }
 
     private Answer() {}
 
@@ -66,7 +84,7 @@ final class Answer {
     static Answer parse(Response response) throws WrongAnswerException {
         Answer answer = new Answer();
         try (JsonParser parser =
-                JSON.createParser(response.getBytes(), response.getBodyStart(), response.getBodyLength())) {
+                MAPPER.createParser(response.getBytes(), response.getBodyStart(), response.getBodyLength())) {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 if (token == JsonToken.FIELD_NAME) {
                     answer.readField(parser.currentName(), parser);
@@ -105,6 +123,26 @@ final class Answer {
     }
 
     @Nullable
+    String getSearchErrorCode() {
+        return search == null ? null : search.errorCode;
+    }
+
+    SearchAnswer getSearchAnswer(List<Edge> ownEdges) throws WrongAnswerException {
+        Search result = requireField(search, "nearestBan");
+        if (requireField(result.isFound, "found") == result.nodes.isEmpty()) {
+            throw new WrongAnswerException("found=%b contradicts nodes=%s".formatted(result.isFound, result.nodes));
+        }
+        return new SearchAnswer(
+                requireField(node, "node"),
+                ownEdges,
+                getVersion(),
+                requireCount(result.edgeVersion, "edgeVersion"),
+                result.lagMillis,
+                result.nodes,
+                result.edges);
+    }
+
+    @Nullable
     String getNextCursor() {
         return nextCursor;
     }
@@ -121,12 +159,32 @@ final class Answer {
             case "componentId" -> componentId = parser.nextTextValue();
             case "nextCursor" -> nextCursor = parser.nextTextValue();
             case "members" -> members = readStrings(parser);
+            case "nearestBan" -> search = readSearch(parser);
             case "components" -> parser.nextToken();
             default -> {
                 parser.nextToken();
                 parser.skipChildren();
             }
         }
+    }
+
+    private static Search readSearch(JsonParser parser) throws IOException {
+        parser.nextToken();
+        JsonNode tree = MAPPER.readTree(parser);
+        Search result = new Search();
+        result.errorCode = tree.path("error").path("code").textValue();
+        result.isFound = tree.has("found") ? tree.get("found").asBoolean() : null;
+        result.edgeVersion = tree.path("edgeVersion").asLong(ABSENT);
+        result.lagMillis = tree.path("lagMillis").asLong();
+        result.nodes = tree.path("nodes").valueStream().map(JsonNode::asText).toList();
+        result.edges = tree.path("edges")
+                .valueStream()
+                .map(edge -> new Edge(
+                        edge.path("source").asText(),
+                        edge.path("target").asText(),
+                        edge.path("type").asText()))
+                .toList();
+        return result;
     }
 
     private static List<String> readStrings(JsonParser parser) throws IOException {

@@ -1,5 +1,6 @@
 package io.stitchgraph.workload.load;
 
+import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.workload.check.Oracle;
 import io.stitchgraph.workload.check.WriteLedger;
 import io.stitchgraph.workload.graph.Slice;
@@ -8,6 +9,7 @@ import io.stitchgraph.workload.load.Stage.Phase;
 import io.stitchgraph.workload.report.BenchmarkReport;
 import io.stitchgraph.workload.report.BenchmarkReport.Transfer;
 import io.stitchgraph.workload.report.StepReport;
+import io.stitchgraph.workload.search.SearchLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,6 +27,7 @@ import java.util.stream.IntStream;
 /** One run of the benchmark: preload, warm-up and measured steps, with every answer checked. Used by one thread. */
 public final class Benchmark implements AutoCloseable {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration REFERENCE_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_STALLED_INTERVALS = 6;
 
     /** Lets every worker receive a stage before its first request is due. */
@@ -112,6 +115,7 @@ public final class Benchmark implements AutoCloseable {
         List<StepReport> steps = isMeasuring() ? runMixedLoad() : List.of();
         long memoryBytes = serverResources.readMemoryBytes();
         long diskBytes = serverResources.readDiskBytes();
+        verifySearches();
         long nextPosition = finishStream();
         return new BenchmarkReport(
                 BenchmarkReport.FORMAT_VERSION,
@@ -125,6 +129,17 @@ public final class Benchmark implements AutoCloseable {
                 nextPosition,
                 memoryBytes,
                 diskBytes);
+    }
+
+    private void verifySearches() throws InterruptedException, ExecutionException {
+        SearchLimits limits = settings.load().search();
+        if (limits != null && isMeasuring()) {
+            progressListener.accept("repeating a sample of the searches");
+            try (var client = new StitchgraphClient(access.createClientOptions().setTimeout(REFERENCE_TIMEOUT))) {
+                tally.verifiedSearchCount.add(
+                        tally.searchSample.verifyAnswers(client, limits, tally::recordWrongAnswer));
+            }
+        }
     }
 
     private boolean isMeasuring() {

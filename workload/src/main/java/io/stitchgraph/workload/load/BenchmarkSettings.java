@@ -3,6 +3,7 @@ package io.stitchgraph.workload.load;
 import io.stitchgraph.workload.graph.GraphParameters;
 import io.stitchgraph.workload.graph.Slice;
 import io.stitchgraph.workload.graph.SyntheticGraph;
+import io.stitchgraph.workload.search.SearchLimits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -54,6 +55,7 @@ public record BenchmarkSettings(
      * @param edgesPerQuery 0 for no queries
      * @param listingRate listings of small components per second
      * @param listsGiant true to list the giant component over and over during the measurement
+     * @param search the limits of a search for the nearest ban with every write; null for none
      */
     public record Load(
             List<Double> edgeRates,
@@ -65,7 +67,8 @@ public record BenchmarkSettings(
             double edgesPerQuery,
             double listingRate,
             boolean listsGiant,
-            boolean hasTimeline) {
+            boolean hasTimeline,
+            @Nullable SearchLimits search) {
         public Load {
             edgeRates.forEach(rate -> checkMinimum("rate", rate, 1));
             checkMinimum("concurrency", concurrency, 1);
@@ -80,6 +83,9 @@ public record BenchmarkSettings(
     }
 
     public BenchmarkSettings {
+        if (load.search() != null && protocol == Protocol.CLIENT) {
+            throw new IllegalArgumentException("a search for the nearest ban needs the protocol http");
+        }
         checkMinimum("position", position, 0);
         checkMinimum("timeout in milliseconds", timeout.toMillis(), 1);
         checkMinimum("thread count", threadCount, 1);

@@ -1,6 +1,7 @@
 package io.stitchgraph.workload.load;
 
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.workload.search.SearchLimits;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 
@@ -46,9 +47,14 @@ record HttpMessage(String requestLinePrefix, byte[] body) {
             json.append("\",\"target\":\"").append(edge.target());
             json.append("\",\"type\":\"").append(edge.type()).append("\"}");
         }
-        return json.append("],\"check\":[\"")
-                .append(write.checkKey())
-                .append("\"]}")
-                .toString();
+        json.append("],\"check\":[\"").append(write.checkKey()).append("\"]");
+        SearchLimits search = write.search();
+        if (search != null) {
+            json.append(",\"nearestBan\":{\"maxHops\":").append(search.maxHops());
+            json.append(",\"maxDegree\":").append(search.maxDegree());
+            json.append(search.maxLagMillis() == 0 ? "" : ",\"maxLagMillis\":" + search.maxLagMillis());
+            json.append('}');
+        }
+        return json.append('}').toString();
     }
 }

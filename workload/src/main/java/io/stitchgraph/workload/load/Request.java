@@ -6,6 +6,7 @@ import io.stitchgraph.workload.check.WriteLedger.Snapshot;
 import io.stitchgraph.workload.check.WrongAnswerException;
 import io.stitchgraph.workload.report.Measure;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One operation of the benchmark and the state of its attempts. Owned by one worker. */
 abstract class Request {
@@ -24,6 +25,10 @@ abstract class Request {
 
     /** True once the answer has said "not connected" or "no banned member". */
     boolean isNegative;
+
+    /** The error code of the search that accompanied a successful write. It makes the request a miss. */
+    @Nullable
+    String searchErrorCode;
 
     Request(List<Measure> measures, Operation operation) {
         this.operation = operation;

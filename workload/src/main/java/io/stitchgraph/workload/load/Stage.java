@@ -2,8 +2,10 @@ package io.stitchgraph.workload.load;
 
 import io.stitchgraph.workload.graph.SyntheticGraph;
 import io.stitchgraph.workload.load.BenchmarkSettings.Load;
+import io.stitchgraph.workload.search.SearchLimits;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One uninterrupted run of the workers: a preload, or a warm-up followed by the measured steps. Times are nanoseconds
@@ -20,7 +22,8 @@ record Stage(
         double queriesPerEdge,
         double listingRate,
         long endPosition,
-        boolean hasTimeline) {
+        boolean hasTimeline,
+        @Nullable SearchLimits search) {
     static final long NEVER = Long.MAX_VALUE;
 
     private static final double EDGES_PER_PAYMENT = (double) SyntheticGraph.ROUND_EDGES / SyntheticGraph.ROUND_PAYMENTS;
@@ -34,7 +37,7 @@ record Stage(
     static Stage createPreload(BenchmarkSettings.Preload preload, long endPosition) {
         List<Phase> phases = List.of(new Phase(0, NEVER, 0, false));
         return new Stage(
-                phases, toPayments(preload.edgesPerRequest()), preload.concurrency(), 0, 0, endPosition, false);
+                phases, toPayments(preload.edgesPerRequest()), preload.concurrency(), 0, 0, endPosition, false, null);
     }
 
     static Stage createMixedLoad(BenchmarkSettings settings, long startPosition) {
@@ -60,7 +63,8 @@ record Stage(
                 isClosedLoop
                         ? SyntheticGraph.MAX_PAYMENT_COUNT
                         : startPosition + computeMaxPaymentCount(phases, paymentsPerRequest, settings.threadCount()),
-                load.hasTimeline());
+                load.hasTimeline(),
+                load.search());
     }
 
     double getEdgesPerRequest() {

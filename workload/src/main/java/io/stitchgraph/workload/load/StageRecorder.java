@@ -4,6 +4,7 @@ import io.stitchgraph.workload.load.Stage.Phase;
 import io.stitchgraph.workload.report.Measure;
 import io.stitchgraph.workload.report.StepReport;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Attributes one worker's outcomes to the steps of a stage. Each request has exactly one latency sample in its rows: that
@@ -35,6 +36,8 @@ final class StageRecorder {
         Measure mainMeasure = request.measures.getFirst();
         if (request.failureCount > 0) {
             step.recordLatency(Measure.RETRIED_WRITE, scheduledNanos, latencyNanos, false);
+        } else if (request.searchErrorCode != null) {
+            recordMiss(request.measures, scheduledNanos, "search: " + request.searchErrorCode, nowNanos);
         } else {
             boolean isLate = latencyNanos > timeoutNanos;
             for (Measure measure : request.measures) {
@@ -43,6 +46,13 @@ final class StageRecorder {
             if (request.isNegative) {
                 Measure measure = request.isWrite() ? Measure.WRITE_CHECK_NEGATIVE : Measure.READ_NEGATIVE;
                 step.recordLatency(measure, scheduledNanos, latencyNanos, isLate);
+            }
+            if (request instanceof Writes.EdgeWrite write && write.searchAnswer != null) {
+                long lagNanos = TimeUnit.MILLISECONDS.toNanos(write.searchAnswer.lagMillis());
+                step.recordLatency(Measure.SEARCH_LAG, scheduledNanos, lagNanos, false);
+                if (write.searchAnswer.isFound()) {
+                    step.recordLatency(Measure.WRITE_CHECK_NEAR_BAN, scheduledNanos, latencyNanos, isLate);
+                }
             }
         }
         if (request instanceof Writes.EdgeWrite write) {

@@ -73,7 +73,7 @@ final class StageRun {
         timeoutNanos = worker.settings.timeout().toNanos();
         ledger = worker.oracle.getLedger();
         AnswerChecker checker = new AnswerChecker(worker.oracle);
-        writes = new Writes(worker.oracle.getGraph(), checker);
+        writes = new Writes(worker.oracle.getGraph(), checker, stage.search(), worker.tally.searchSample);
         reads = new Reads(worker.oracle, checker);
         recorder = new StageRecorder(stage, timeoutNanos);
         Arrivals listingArrivals = new Arrivals.Poisson(stage.phases(), _ -> stage.listingRate());

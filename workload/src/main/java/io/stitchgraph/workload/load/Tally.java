@@ -1,6 +1,7 @@
 package io.stitchgraph.workload.load;
 
 import io.stitchgraph.workload.report.BenchmarkReport.Answers;
+import io.stitchgraph.workload.search.SearchSample;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -10,6 +11,8 @@ final class Tally {
     final LongAdder checkedAnswerCount = new LongAdder();
     final LongAdder acknowledgedEdgeCount = new LongAdder();
     final LongAdder failedAttemptCount = new LongAdder();
+    final LongAdder verifiedSearchCount = new LongAdder();
+    final SearchSample searchSample = new SearchSample();
     private final List<String> firstWrongAnswers = new ArrayList<>();
     private long wrongAnswerCount;
 
@@ -20,6 +23,7 @@ final class Tally {
     }
 
     synchronized Answers getAnswers() {
-        return new Answers(checkedAnswerCount.sum(), wrongAnswerCount, List.copyOf(firstWrongAnswers));
+        return new Answers(
+                checkedAnswerCount.sum(), verifiedSearchCount.sum(), wrongAnswerCount, List.copyOf(firstWrongAnswers));
     }
 }

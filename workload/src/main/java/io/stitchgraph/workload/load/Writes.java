@@ -7,12 +7,16 @@ import io.stitchgraph.workload.check.WriteLedger;
 import io.stitchgraph.workload.check.WriteLedger.Claim;
 import io.stitchgraph.workload.check.WriteLedger.Snapshot;
 import io.stitchgraph.workload.check.WrongAnswerException;
+import io.stitchgraph.workload.graph.GraphShape;
 import io.stitchgraph.workload.graph.KeyCodec;
 import io.stitchgraph.workload.graph.Node;
 import io.stitchgraph.workload.graph.Payment;
 import io.stitchgraph.workload.graph.SyntheticEdge;
 import io.stitchgraph.workload.graph.SyntheticGraph;
 import io.stitchgraph.workload.report.Measure;
+import io.stitchgraph.workload.search.SearchAnswer;
+import io.stitchgraph.workload.search.SearchLimits;
+import io.stitchgraph.workload.search.SearchSample;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,8 +30,16 @@ final class Writes {
     private final SyntheticGraph graph;
     private final KeyCodec keyCodec;
     private final AnswerChecker checker;
+    private final @Nullable SearchLimits search;
+    private final SearchSample searchSample;
 
-    Writes(SyntheticGraph graph, AnswerChecker checker) {
+    /** True to check an edge's source instead of its target, which may be a hub that no checkout would search from. */
+    private final boolean checksAccount;
+
+    Writes(SyntheticGraph graph, AnswerChecker checker, @Nullable SearchLimits search, SearchSample searchSample) {
+        this.search = search;
+        this.searchSample = searchSample;
+        checksAccount = search != null || graph.getParameters().shape() == GraphShape.HUBS;
         this.graph = graph;
         this.keyCodec = graph.getKeyCodec();
         this.checker = checker;
@@ -45,7 +57,7 @@ final class Writes {
         private int mergingEdgeCount;
         private int repeatedEdgeCount;
 
-        /** The last edge's target, or that of the last merging edge if there is one. */
+        /** An end of the last edge, or of the last merging edge if there is one. */
         private @Nullable Node checkedNode;
 
         private Builder(Claim claim, long scheduledNanos) {
@@ -64,7 +76,8 @@ final class Writes {
                 mergingEdgeCount += payment.kind() == Payment.Kind.MERGE ? count : 0;
                 repeatedEdgeCount += payment.kind() == Payment.Kind.REPEAT ? count : 0;
                 if (mergingEdgeCount == 0 || payment.kind() == Payment.Kind.MERGE) {
-                    checkedNode = payment.edges().getLast().target();
+                    SyntheticEdge edge = payment.edges().getLast();
+                    checkedNode = checksAccount ? edge.source() : edge.target();
                 }
             }
             return position == claim.end();
@@ -142,12 +155,17 @@ final class Writes {
     /** A write of edges with a check of one key. */
     class EdgeWrite extends Write {
         private final Node checkedNode;
+        private final List<Edge> edges;
         final int edgeCount;
         int mergingEdgeCount;
         int repeatedEdgeCount;
 
+        @Nullable
+        SearchAnswer searchAnswer;
+
         private EdgeWrite(List<Measure> measures, ClaimState state, List<Edge> edges, Node checkedNode) {
-            super(measures, new Operation.WriteEdges(edges, keyCodec.formatKey(checkedNode)), state);
+            super(measures, new Operation.WriteEdges(edges, keyCodec.formatKey(checkedNode), search), state);
+            this.edges = edges;
             this.checkedNode = checkedNode;
             edgeCount = edges.size();
         }
@@ -162,6 +180,12 @@ final class Writes {
             Component component = answer.getComponent();
             isNegative = component.bannedCount() == 0;
             checker.checkComponent(checkedNode, component, answer.getVersion(), snapshot, 2);
+            searchErrorCode = answer.getSearchErrorCode();
+            if (search != null && searchErrorCode == null) {
+                searchAnswer = answer.getSearchAnswer(edges);
+                searchAnswer.checkConsistency(search, component.bannedCount());
+                searchSample.offerAnswer(searchAnswer);
+            }
             return true;
         }
     }

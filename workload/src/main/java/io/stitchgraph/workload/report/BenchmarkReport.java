@@ -54,13 +54,19 @@ public record BenchmarkReport(
         }
     }
 
-    /** The outcome of checking every answer, including those of the preload and the warm-up. */
-    public record Answers(long checkedCount, long wrongCount, List<String> firstWrongAnswers) {
+    /**
+     * The outcome of checking every answer, including those of the preload and the warm-up.
+     *
+     * @param verifiedSearchCount the searches that were also repeated by a reference
+     */
+    public record Answers(
+            long checkedCount, long verifiedSearchCount, long wrongCount, List<String> firstWrongAnswers) {
         public static final int MAX_DESCRIPTIONS = 10;
 
         Answers combine(Answers other) {
             return new Answers(
                     checkedCount + other.checkedCount,
+                    verifiedSearchCount + other.verifiedSearchCount,
                     wrongCount + other.wrongCount,
                     Stream.concat(firstWrongAnswers.stream(), other.firstWrongAnswers.stream())
                             .limit(MAX_DESCRIPTIONS)
@@ -77,6 +83,9 @@ public record BenchmarkReport(
             if (tree.path("graph") instanceof ObjectNode graph && !graph.has("shape")) {
                 // Release 0.3.0 had one shape.
                 graph.put("shape", GraphShape.PAYMENTS.name()).put("reservedPairCount", 0);
+            }
+            if (tree.path("answers") instanceof ObjectNode answers && !answers.has("verifiedSearchCount")) {
+                answers.put("verifiedSearchCount", 0);
             }
             return MAPPER.treeToValue(tree, BenchmarkReport.class);
         } catch (JacksonException e) {

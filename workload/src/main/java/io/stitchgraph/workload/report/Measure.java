@@ -5,6 +5,9 @@ public enum Measure {
     WRITE_CHECK("write-then-check"),
     WRITE_CHECK_MERGING("  merging edges"),
     WRITE_CHECK_NEGATIVE("  negative answer"),
+    WRITE_CHECK_NEAR_BAN("  path to a ban"),
+    /** The lagMillis of each successful search for the nearest ban. */
+    SEARCH_LAG("lag of the search"),
     READ("fresh read"),
     READ_JUST_MERGED("  just merged"),
     READ_NEGATIVE("  negative answer"),

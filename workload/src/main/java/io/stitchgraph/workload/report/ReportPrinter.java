@@ -175,6 +175,9 @@ public final class ReportPrinter {
         if (report.preload().itemCount() > 0) {
             printLine("preload_edges_per_second %.0f", report.preload().computeRate());
         }
+        if (report.answers().verifiedSearchCount() > 0) {
+            printLine("verified_searches %d", report.answers().verifiedSearchCount());
+        }
         printLine("wrong_answers %d", report.answers().wrongCount());
     }
 
@@ -195,6 +198,13 @@ public final class ReportPrinter {
                 printLine("%s_p99_ms %.3f", name, latency.p99Millis());
                 printLine("%s_p999_ms %.3f", name, latency.p999Millis());
             }
+        }
+        Latency searchLag = step.latencies().get(Measure.SEARCH_LAG);
+        if (searchLag != null && searchLag.count() > 0) {
+            double foundCount =
+                    (double) step.getLatency(Measure.WRITE_CHECK_NEAR_BAN).count();
+            printLine("near_ban_percent %.2f", 100 * foundCount / (double) searchLag.count());
+            printLine("search_lag_p99_ms %.0f", searchLag.p99Millis());
         }
         printLine("misses %d", step.countMisses());
     }

@@ -89,6 +89,30 @@ class SyntheticGraphTest {
     }
 
     @Test
+    void connectsStrangersOnlyThroughHubsAndLabelsTheRings() {
+        SyntheticGraph graph = new SyntheticGraph(TrafficProfile.HUBS.createParameters(1, "test"), Slice.WHOLE);
+        PlantedComponent giant = graph.getGiant(0);
+        Map<String, Integer> degrees = new HashMap<>();
+        int nodeCount = 400_000;
+        int ringAccountCount = 0;
+        for (int index = 4; index < nodeCount; index += PlantedComponent.CUSTOMER_NODES) {
+            Node parent = giant.getNode(index).getParent();
+            degrees.merge(graph.getKeyCodec().formatKey(parent), 1, Integer::sum);
+            if (giant.isInRing(index) && giant.isInRing(index - 1)) {
+                assertThat(giant.isInRing(parent.index())).isTrue();
+            }
+            ringAccountCount += giant.isInRing(index) ? 1 : 0;
+        }
+        assertThat(ringAccountCount * 4.0 / nodeCount).isCloseTo(0.016, within(0.002));
+        degrees.values().removeIf(degree -> degree <= 30);
+        assertThat(degrees.keySet())
+                .allMatch(key -> key.matches("(ip|address):.*"))
+                .anyMatch(key -> key.startsWith("ip:"))
+                .anyMatch(key -> key.startsWith("address:"));
+        assertThat(degrees.values().stream().mapToInt(Integer::intValue).sum()).isGreaterThan(nodeCount / 4 / 2);
+    }
+
+    @Test
     void sharesNoNodeBetweenPaymentsOfTheNewNodesProfile() {
         SyntheticGraph graph = new SyntheticGraph(TrafficProfile.NEW_NODES.createParameters(1, "test"), Slice.WHOLE);
         Set<Long> baseIds = new HashSet<>();

@@ -18,6 +18,7 @@ import io.stitchgraph.workload.report.Latency;
 import io.stitchgraph.workload.report.Measure;
 import io.stitchgraph.workload.report.ReportPrinter;
 import io.stitchgraph.workload.report.StepReport;
+import io.stitchgraph.workload.search.SearchLimits;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -55,6 +56,7 @@ class BenchmarkTest {
     private TrafficProfile profile = TrafficProfile.DEFAULT;
     private LoadThreads loadThreads = LoadThreads.createSleeping();
     private GraphParameters parameters;
+    private SearchLimits search;
     private Protocol protocol = Protocol.HTTP;
     private Duration timeout = Duration.ofSeconds(20);
     private long preloadEdgeCount = 20_000;
@@ -71,7 +73,7 @@ class BenchmarkTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"DEFAULT", "NEW_NODES", "HOT_KEY", "HUGE_MERGE"})
+    @EnumSource(names = {"DEFAULT", "NEW_NODES", "HOT_KEY", "HUGE_MERGE", "HUBS"})
     void acceptsACorrectCluster(TrafficProfile testedProfile) throws Exception {
         profile = testedProfile;
         BenchmarkReport report = runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 800, true));
@@ -204,6 +206,70 @@ class BenchmarkTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = "HTTP")
+    void verifiesSearchesAndCountsTheirErrorsAsMisses(Protocol testedProtocol) throws Exception {
+        protocol = testedProtocol;
+        BenchmarkReport report = runSearches(result -> {
+            if (result.get("edgeVersion").asLong() % 10 == 0) {
+                result.removeAll()
+                        .putObject("error")
+                        .put("code", "LIMIT_EXCEEDED")
+                        .put("message", "injected");
+            }
+        });
+        StepReport step = report.steps().getFirst();
+        assertThat(report.answers().firstWrongAnswers()).isEmpty();
+        assertThat(report.answers().verifiedSearchCount()).isGreaterThan(100);
+        assertThat(step.getLatency(Measure.WRITE_CHECK_NEAR_BAN).count()).isPositive();
+        assertThat(step.countMisses()).isPositive().isEqualTo(step.failures().get("search: LIMIT_EXCEEDED"));
+    }
+
+    static Stream<Arguments> createSearchDefects() {
+        return Stream.of(
+                createSearchDefect("found no ban, expected", result -> {
+                    result.put("found", false).putArray("nodes");
+                    result.putArray("edges");
+                }),
+                createSearchDefect(
+                        "is absent at edgeVersion",
+                        result -> result.get("edges").forEach(edge -> ((ObjectNode) edge).put("type", "invented"))),
+                createSearchDefect("does not end at a ban", result -> {
+                    if (!result.get("edges").isEmpty()) {
+                        ((ArrayNode) result.get("nodes"))
+                                .remove(result.get("edges").size());
+                        ((ArrayNode) result.get("edges"))
+                                .remove(result.get("edges").size() - 1);
+                    }
+                }),
+                createSearchDefect("are no path", result -> result.putArray("edges")),
+                createSearchDefect("does not fit", result -> result.put("edgeVersion", 1)));
+    }
+
+    private static Arguments createSearchDefect(String expectedText, Consumer<ObjectNode> editor) {
+        return argumentSet(expectedText, expectedText, editor);
+    }
+
+    @ParameterizedTest
+    @MethodSource("createSearchDefects")
+    void reportsWrongSearches(String expectedText, Consumer<ObjectNode> editor) throws Exception {
+        assertThat(runSearches(editor).answers().firstWrongAnswers()).anyMatch(text -> text.contains(expectedText));
+    }
+
+    @Test
+    void reportsAPathThroughAHub() throws Exception {
+        cluster.ignoresMaxDegree = true;
+        assertThat(runSearches(_ -> {}).answers().firstWrongAnswers()).anyMatch(text -> text.contains("leaves a hub"));
+    }
+
+    private BenchmarkReport runSearches(Consumer<ObjectNode> editor) throws Exception {
+        profile = TrafficProfile.HUBS;
+        search = new SearchLimits(4, 30, 0);
+        cluster.responseEditor = (_, response) ->
+                response.findValues("nearestBan").forEach(result -> editor.accept((ObjectNode) result));
+        return runBenchmark(Slice.WHOLE, 0, createLoad(List.of(3000.0), 1000, false));
+    }
+
+    @ParameterizedTest
     @EnumSource
     void reportsLostWrites(Protocol testedProtocol) throws Exception {
         protocol = testedProtocol;
@@ -329,8 +395,9 @@ class BenchmarkTest {
         return report.steps().getLast().getLatency(Measure.WRITE_CHECK).count();
     }
 
-    private static Load createLoad(List<Double> rates, long stepMillis, boolean listsGiant) {
-        return new Load(rates, 8, Duration.ZERO, Duration.ofMillis(stepMillis), null, 0, 2, 100, listsGiant, true);
+    private Load createLoad(List<Double> rates, long stepMillis, boolean listsGiant) {
+        return new Load(
+                rates, 8, Duration.ZERO, Duration.ofMillis(stepMillis), null, 0, 2, 100, listsGiant, true, search);
     }
 
     private BenchmarkReport runBenchmark(Slice slice, long position, Load load)
