@@ -50,6 +50,15 @@ final class Endpoint {
     /** True if the routing that the client follows says to avoid this server. */
     volatile boolean isMarkedAvoid;
 
+    /** The zone in the routing that the client follows. */
+    volatile String zone = "";
+
+    /** The shortest round trip on its stream, or 0 until that is measured. */
+    volatile long roundTripNanos;
+
+    /** True if {@link ZonePreference} prefers another zone. */
+    volatile boolean isDistant;
+
     /** @param promptNanos the longest latency that counts as a sign of health */
     Endpoint(URI url, IoLoop loop, long promptNanos) {
         this.url = url;
@@ -67,6 +76,10 @@ final class Endpoint {
 
     boolean isAvoided() {
         return asksToBeAvoided || isMarkedAvoid;
+    }
+
+    boolean isUsable() {
+        return stream != null && isHealthy() && !isAvoided();
     }
 
     long getLastAnswerNanos() {

@@ -25,6 +25,9 @@ final class GrpcStream extends Http2FrameAdapter {
         /** message is valid only during this call. */
         void handleMessage(ByteBuf message) throws IOException;
 
+        /** Answers {@link #sendPing}. */
+        void handleRoundTrip(long roundTripNanos);
+
         /** The server wants no more calls on this connection. */
         void retire();
 
@@ -106,6 +109,11 @@ final class GrpcStream extends Http2FrameAdapter {
         context.channel().flush();
     }
 
+    void sendPing() {
+        http2.encoder().writePing(context, false, System.nanoTime(), context.newPromise());
+        context.channel().flush();
+    }
+
     void close(Throwable cause) {
         if (!isClosed) {
             isClosed = true;
@@ -147,6 +155,11 @@ final class GrpcStream extends Http2FrameAdapter {
         } else if (headers.contains(ClusterBinding.HEADER)) {
             listener.handleClusterHeader(headers.get(ClusterBinding.HEADER).toString());
         }
+    }
+
+    @Override
+    public void onPingAckRead(ChannelHandlerContext ignored, long sentNanos) {
+        listener.handleRoundTrip(System.nanoTime() - sentNanos);
     }
 
     @Override

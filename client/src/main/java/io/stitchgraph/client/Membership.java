@@ -27,6 +27,7 @@ final class Membership {
     private final ClusterBinding binding;
     private final ClusterDiscovery discovery;
     private final Map<String, URI> parsedUrls = new HashMap<>();
+    private final ZonePreference zonePreference = new ZonePreference(System.nanoTime());
     private List<Endpoint> members = List.of();
     private @Nullable Endpoint source;
     private @Nullable Routing routing;
@@ -81,8 +82,8 @@ final class Membership {
     }
 
     Router.View updateView() {
-        if (source == null || !isTrusted(source)) {
-            source = members.stream().filter(Membership::isTrusted).findAny().orElse(source);
+        if (source == null || !source.isUsable()) {
+            source = members.stream().filter(Endpoint::isUsable).findAny().orElse(source);
         }
         Routing latest = source == null || source.stream == null ? null : source.routing;
         if (latest != null && !Objects.equals(latest, routing)) {
@@ -97,6 +98,7 @@ final class Membership {
             }
         }
         if (!connected.isEmpty()) {
+            zonePreference.markDistantEndpoints(members, System.nanoTime());
             return new Router.View(connected, shardMap, detectStall(healthyCount, connected.size()));
         }
         Set<Endpoint> known = new LinkedHashSet<>(seeds);
@@ -118,10 +120,6 @@ final class Membership {
         return members.stream().anyMatch(member -> member.stream != null);
     }
 
-    private static boolean isTrusted(Endpoint endpoint) {
-        return endpoint.stream != null && endpoint.isHealthy() && !endpoint.isAvoided();
-    }
-
     private void followRouting(Routing newRouting) {
         Map<Integer, Endpoint> endpointsById = new HashMap<>();
         for (Routing.Server server : newRouting.getServersList()) {
@@ -129,6 +127,7 @@ final class Membership {
             if (url != null) {
                 Endpoint endpoint = endpointFactory.apply(url);
                 endpoint.isMarkedAvoid = server.getAvoid();
+                endpoint.zone = server.getZone();
                 endpointsById.put(server.getId(), endpoint);
             }
         }

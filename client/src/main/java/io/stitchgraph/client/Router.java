@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the server of each attempt: a write goes to the leader of its key's shard, a read to one of its replicas, and
- * anything else round-robin. A server that is unhealthy or marked avoid is passed over. Thread-safe.
+ * anything else round-robin. A server that is unhealthy, marked avoid or in a distant zone is passed over. Thread-safe.
  */
 final class Router {
     /**
@@ -122,6 +122,6 @@ final class Router {
             return Integer.MAX_VALUE;
         }
         int healthRank = current.isClusterStalled() ? 0 : endpoint.getHealth().ordinal();
-        return 2 * healthRank + (endpoint.isAvoided() ? 1 : 0);
+        return 4 * healthRank + (endpoint.isAvoided() ? 2 : 0) + (endpoint.isDistant ? 1 : 0);
     }
 }

@@ -28,6 +28,9 @@ final class StreamConnection implements GrpcStream.Listener {
     /** A peer that lost power closes nothing, and TCP's backoff would outlast a healed partition. */
     private static final int MAX_SILENT_INTERVALS = 5;
 
+    /** This many pings follow each other at once, and their fastest is the first estimate of the round trip. */
+    private static final int FIRST_PING_COUNT = 4;
+
     final @Nullable String authorization;
 
     private final Endpoint endpoint;
@@ -43,6 +46,9 @@ final class StreamConnection implements GrpcStream.Listener {
     private @Nullable Future<?> watchdog;
     private long lastId;
     private int silentIntervalCount;
+    private long intervalCount;
+    private long pingCount;
+    private long minRoundTripNanos = Long.MAX_VALUE;
     private boolean isWriting;
     private boolean isRetired;
 
@@ -63,6 +69,7 @@ final class StreamConnection implements GrpcStream.Listener {
             StreamConnection previous = endpoint.stream;
             publishRouting();
             endpoint.stream = this;
+            sendPing();
             if (previous != null) {
                 previous.retire();
             }
@@ -154,6 +161,16 @@ final class StreamConnection implements GrpcStream.Listener {
         clusterHeader = clusterId;
     }
 
+    @Override
+    public void handleRoundTrip(long roundTripNanos) {
+        minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+        if (++pingCount < FIRST_PING_COUNT) {
+            sendPing();
+        } else {
+            endpoint.roundTripNanos = minRoundTripNanos;
+        }
+    }
+
     /** Any thread may call it once {@link #open} has completed. */
     @Nullable
     String getClusterHeader() {
@@ -163,7 +180,7 @@ final class StreamConnection implements GrpcStream.Listener {
     private void handleConnect(Channel channel) {
         watchdog = channel.eventLoop()
                 .scheduleWithFixedDelay(
-                        this::checkSilence, WATCHDOG_INTERVAL_SECONDS, WATCHDOG_INTERVAL_SECONDS, TimeUnit.SECONDS);
+                        this::runWatchdog, WATCHDOG_INTERVAL_SECONDS, WATCHDOG_INTERVAL_SECONDS, TimeUnit.SECONDS);
         stream = new GrpcStream(channel, endpoint.url, authorization, this);
     }
 
@@ -173,6 +190,20 @@ final class StreamConnection implements GrpcStream.Listener {
             endpoint.routing = routing;
             endpoint.asksToBeAvoided = routing.getServersList().stream()
                     .anyMatch(server -> server.getId() == serverId && server.getAvoid());
+        }
+    }
+
+    /** Load only adds to a round trip, so the minimum converges, and the pings can become ever rarer. */
+    private void runWatchdog() {
+        if (Long.bitCount(++intervalCount) == 1) {
+            sendPing();
+        }
+        checkSilence();
+    }
+
+    private void sendPing() {
+        if (stream != null && endpoint.stream == this) {
+            stream.sendPing();
         }
     }
 

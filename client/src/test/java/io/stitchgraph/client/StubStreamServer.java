@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -68,6 +69,9 @@ final class StubStreamServer implements AutoCloseable {
     /** The responses of HTTP/1.1 never have that header. */
     volatile boolean hasClusterHeaderInStreams;
 
+    /** Delays everything that the server receives, as a distance would. */
+    volatile long delayMillis;
+
     private final SslContext sslContext;
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final List<Channel> streams = new CopyOnWriteArrayList<>();
@@ -88,7 +92,7 @@ final class StubStreamServer implements AutoCloseable {
                         if (sslContext != null) {
                             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
                         }
-                        channel.pipeline().addLast(new ProtocolDetector());
+                        channel.pipeline().addLast(new InputDelayer(), new ProtocolDetector());
                     }
                 })
                 .bind(InetAddress.getLoopbackAddress(), port)
@@ -171,6 +175,21 @@ final class StubStreamServer implements AutoCloseable {
                 ? request.getReadComponents().getNodesList().stream()
                         .allMatch(key -> key.toStringUtf8().startsWith("probe:"))
                 : request.getReadConnected().getA().toStringUtf8().startsWith("probe:");
+    }
+
+    private final class InputDelayer extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object input) {
+            if (delayMillis == 0) {
+                context.fireChannelRead(input);
+            } else {
+                context.executor()
+                        .schedule(
+                                () -> context.fireChannelRead(input).fireChannelReadComplete(),
+                                delayMillis,
+                                TimeUnit.MILLISECONDS);
+            }
+        }
     }
 
     private final class ProtocolDetector extends ByteToMessageDecoder {

@@ -27,6 +27,7 @@ public final class RoutingMessage {
                 message.addServers(io.stitchgraph.schema.Routing.Server.newBuilder()
                         .setId(server.id())
                         .setUrl(server.url())
+                        .setZone(server.zone())
                         .setAvoid(routing.avoidedIds().contains(server.id())));
             }
             for (Routing.Shard shard : routing.shards()) {
