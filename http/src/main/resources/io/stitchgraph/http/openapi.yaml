@@ -146,6 +146,10 @@ paths:
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/bannedOnly"
+        - name: componentId
+          in: query
+          description: Names the component instead of `node`.
+          schema: { type: string }
         - $ref: "#/components/parameters/version"
         - $ref: "#/components/parameters/maxLagMillis"
         - $ref: "#/components/parameters/timeoutMillis"
@@ -193,6 +197,25 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/EdgePage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/ban-changes:
+    get:
+      operationId: listBanChanges
+      summary: Lists one page of the bans and unbans that have changed a node's state, oldest first.
+      parameters:
+        - $ref: "#/components/parameters/listingNode"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/maxLagMillis"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/BanChangePage" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/export:
@@ -834,6 +857,23 @@ components:
         componentId: { $ref: "#/components/schemas/ComponentId" }
         size: { $ref: "#/components/schemas/Count" }
         members: { type: array, items: { $ref: "#/components/schemas/Key" } }
+        nextCursor: { type: [string, "null"], description: Only null ends the listing. }
+        version: { $ref: "#/components/schemas/Version" }
+        lagMillis: { $ref: "#/components/schemas/LagMillis" }
+    BanChangePage:
+      type: object
+      required: [componentId, size, changes, nextCursor, version]
+      properties:
+        componentId: { $ref: "#/components/schemas/ComponentId" }
+        size: { $ref: "#/components/schemas/Count" }
+        changes:
+          type: array
+          items:
+            type: object
+            required: [version, banned]
+            properties:
+              version: { $ref: "#/components/schemas/Version" }
+              banned: { type: boolean }
         nextCursor: { type: [string, "null"], description: Only null ends the listing. }
         version: { $ref: "#/components/schemas/Version" }
         lagMillis: { $ref: "#/components/schemas/LagMillis" }

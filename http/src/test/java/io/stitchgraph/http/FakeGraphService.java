@@ -183,19 +183,32 @@ class FakeGraphService implements GraphService {
         });
     }
 
-    /** The cursor of this fake names only the component, so a listing has one page. */
     @Override
     public void listNeighbors(
             ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback) {
         complete(timeoutMillis, callback, () -> {
-            byte[] key = ((ListingStart.Node) start).key();
             Listing listing = resolveListing(start);
+            byte[] key = listing.key().getBytes(UTF_8);
             return listing.createPage(
                     limit,
                     edges.stream()
                             .filter(edge -> edge.version() <= listing.stamp().version())
                             .filter(edge -> Arrays.equals(edge.edge().source(), key)
                                     || Arrays.equals(edge.edge().target(), key))
+                            .toList());
+        });
+    }
+
+    @Override
+    public void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanChange>> callback) {
+        complete(timeoutMillis, callback, () -> {
+            Listing listing = resolveListing(start);
+            return listing.createPage(
+                    limit,
+                    banChanges.stream()
+                            .filter(change ->
+                                    change.version() <= listing.stamp().version())
+                            .filter(change -> decode(change.node()).equals(listing.key()))
                             .toList());
         });
     }
@@ -376,6 +389,13 @@ class FakeGraphService implements GraphService {
         return switch (start) {
             case ListingStart.Node node ->
                 createListing(createStamp(node.mode()), 0, node.bannedOnly(), decode(node.key()));
+            // The status of this fake lists the component c1, which stands for that of the first edge.
+            case ListingStart.ComponentId(String id, boolean bannedOnly, ReadMode mode) ->
+                createListing(
+                        createStamp(mode),
+                        0,
+                        bannedOnly,
+                        id.equals("c1") ? decode(edges.getFirst().edge().source()) : "");
             case ListingStart.Cursor cursor -> {
                 List<String> parts = List.of(
                         decode(Base64.getUrlDecoder().decode(cursor.cursor())).split(",", 4));

@@ -3,6 +3,7 @@ package io.stitchgraph.simulation;
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ClusterSettings;
@@ -85,6 +86,70 @@ class ListingTest {
     void skipsMembersThatAreNoLongerBanned(String type, int maxLimit) {
         assertThat(listAll(GraphService::listMembers, createStart(type, true), maxLimit, key -> key))
                 .containsExactlyInAnyOrderElementsOf(listKeys(type, 0, 20));
+    }
+
+    @Test
+    void listsMembersByComponentId() {
+        String id = readPage(GraphService::listMembers, 0, createStart("small", false), 1)
+                .getResult()
+                .componentId();
+
+        assertThat(listAll(GraphService::listMembers, new ListingStart.ComponentId(id, true, pinned), 7, key -> key))
+                .containsExactlyInAnyOrderElementsOf(listKeys("small", 0, 20));
+        for (String absentId : List.of(
+                id + "-1",
+                "c0",
+                "czzzzzzzz",
+                "c" + "z".repeat(20),
+                "c" + Long.toString(1L << 40, Character.MAX_RADIX),
+                "",
+                "x")) {
+            var start = new ListingStart.ComponentId(absentId, false, pinned);
+            assertThat(readPage(GraphService::listMembers, 1, start, 10)
+                            .getResult()
+                            .componentId())
+                    .isNull();
+        }
+    }
+
+    @Test
+    void listsNoMemberForTheIdOfAnAbsorbedComponent() {
+        writeStar("absorbed", 0, BATCH_SIZE);
+        writeStar("surviving", 0, 2 * BATCH_SIZE);
+        var member = new ListingStart.Node(Keys.encodeKey("absorbed:0"), false, ReadMode.FRESH);
+        Page<byte[]> before = readPage(GraphService::listMembers, 0, member, 10).getResult();
+        var start = new ListingStart.ComponentId(before.componentId(), false, ReadMode.FRESH);
+        assertThat(readPage(GraphService::listMembers, 1, start, 10).getResult().items())
+                .hasSize(10);
+
+        client.retryCall(() -> client.writeEdges(
+                0, List.of(new TextEdge("absorbed:0", "surviving:0", "link")), List.of(), DEFAULT_TIMEOUT_MILLIS));
+
+        assertThat(readPage(GraphService::listMembers, 1, start, 10).getResult().items())
+                .isEmpty();
+    }
+
+    @Test
+    void listsANodesBanChangesOldestFirst() {
+        List<Long> versions = new ArrayList<>();
+        for (boolean isBanned : List.of(true, true, false, true, false, true)) {
+            client.retryCall(() -> client.writeBans(0, List.of("flipped:0"), isBanned, DEFAULT_TIMEOUT_MILLIS));
+            versions.add(client.getObservedVersion());
+        }
+        List<BanChange> changes = new ArrayList<>();
+        ListingStart start =
+                new ListingStart.Node(Keys.encodeKey("flipped:0"), false, new ReadMode.Pinned(versions.get(4)));
+        while (start != null) {
+            Page<BanChange> page = readPage(GraphService::listBanChanges, changes.size(), start, 3)
+                    .getResult();
+            changes.addAll(page.items());
+            start = page.nextCursor() == null ? null : new ListingStart.Cursor(page.nextCursor());
+        }
+
+        assertThat(changes).extracting(BanChange::banned).containsExactly(true, false, true, false);
+        assertThat(changes)
+                .extracting(BanChange::version)
+                .containsExactly(versions.get(0), versions.get(2), versions.get(3), versions.get(4));
     }
 
     /** A scan also visits unbanned members, so a short one ends among the items that the first page has listed. */

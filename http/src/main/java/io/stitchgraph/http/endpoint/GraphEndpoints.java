@@ -1,5 +1,6 @@
 package io.stitchgraph.http.endpoint;
 
+import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.call.GraphCalls;
@@ -35,6 +36,8 @@ public final class GraphEndpoints {
             GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeMemberPageFields);
     private static final Read.Format<Page<VersionedEdge>> EDGES =
             GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeEdgePageFields);
+    private static final Read.Format<Page<BanChange>> BAN_CHANGES =
+            GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeBanChangePageFields);
 
     private static final GraphRequests PERMISSIVE_REQUESTS = new GraphRequests(KeyValidator.ALLOWING_PLACEHOLDERS);
 
@@ -119,6 +122,10 @@ public final class GraphEndpoints {
         readPage(query, exchange, EDGES, service::listNeighbors);
     }
 
+    void listBanChanges(Query query, Exchange exchange) {
+        readPage(query, exchange, BAN_CHANGES, service::listBanChanges);
+    }
+
     void exportGraph(Query query, Exchange exchange) {
         ReadMode mode = query.getReadMode();
         Integer shardId = query.hasParameter("shard") ? (int) query.getLong("shard", 0, Integer.MAX_VALUE, 0) : null;
@@ -141,7 +148,7 @@ public final class GraphEndpoints {
         exchange.getReservation().reserveListing(limit);
         Read.Call<Page<T>> call =
                 (mode, timeoutMillis, callback) -> listing.start(start.apply(mode), limit, timeoutMillis, callback);
-        List<byte[]> keys = query.hasParameter("cursor") ? List.of() : List.of(query.getKey("node"));
+        List<byte[]> keys = query.hasParameter("node") ? List.of(query.getKey("node")) : List.of();
         ReadMode readMode = query.getReadMode();
         calls.storedKeyCheck.checkKeys(
                 exchange, readMode, keys, _ -> "node", () -> Read.start(exchange, readMode, format, call));
@@ -149,7 +156,7 @@ public final class GraphEndpoints {
 
     private Function<ReadMode, ListingStart> parseListingStart(Query query) {
         if (query.hasParameter("cursor")) {
-            query.refuseCombination("cursor", "node", "version", "maxLagMillis");
+            query.refuseCombination("cursor", "node", "componentId", "version", "maxLagMillis");
             // Generated clients send the default value of every parameter. The cursor carries the filter.
             if (query.getBoolean("bannedOnly")) {
                 query.refuseCombination("cursor", "bannedOnly");
@@ -157,8 +164,13 @@ public final class GraphEndpoints {
             var cursor = new ListingStart.Cursor(query.getString("cursor"));
             return _ -> cursor;
         }
-        byte[] key = query.getKey("node");
         boolean bannedOnly = query.getBoolean("bannedOnly");
+        if (query.hasParameter("componentId")) {
+            query.refuseCombination("componentId", "node");
+            String componentId = query.getString("componentId");
+            return mode -> new ListingStart.ComponentId(componentId, bannedOnly, mode);
+        }
+        byte[] key = query.getKey("node");
         return mode -> new ListingStart.Node(key, bannedOnly, mode);
     }
 

@@ -120,6 +120,17 @@ final class GraphJson {
         json.writeEndArray();
     }
 
+    static void writeBanChangePageFields(JsonGenerator json, Page<BanChange> page) throws IOException {
+        startPage(json, page, "changes");
+        for (BanChange change : page.items()) {
+            json.writeStartObject();
+            json.writeNumberField("version", change.version());
+            json.writeBooleanField("banned", change.banned());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
     static void writeExportLines(JsonGenerator json, ExportChunk chunk) throws IOException {
         for (VersionedEdge edge : chunk.edges()) {
             writeEdge(json, edge);

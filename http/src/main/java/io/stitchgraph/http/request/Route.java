@@ -15,9 +15,20 @@ public enum Route {
     CONNECTED("GET", "/v1/connected", Role.READ, "a", "b", "version", "maxLagMillis"),
     COMPONENT("GET", "/v1/component", Role.READ, "node", "version", "maxLagMillis"),
     COMPONENTS("POST", "/v1/components", Role.READ, "version", "maxLagMillis"),
-    MEMBERS("GET", "/v1/members", Role.READ, "node", "cursor", "limit", "bannedOnly", "version", "maxLagMillis"),
+    MEMBERS(
+            "GET",
+            "/v1/members",
+            Role.READ,
+            "node",
+            "componentId",
+            "cursor",
+            "limit",
+            "bannedOnly",
+            "version",
+            "maxLagMillis"),
     SUBGRAPH("GET", "/v1/subgraph", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     NEIGHBORS("GET", "/v1/neighbors", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
+    BAN_CHANGES("GET", "/v1/ban-changes", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     EXPORT("GET", "/v1/export", Role.READ, "content", "shard", "version"),
     STATUS("GET", "/v1/status", Role.READ),
     START_LOAD("POST", "/v1/loads", Role.WRITE),
@@ -102,7 +113,12 @@ public enum Route {
 
     /** Returns whether the duration grows with the size of the response. */
     public boolean isBulkRead() {
-        return this == MEMBERS || this == SUBGRAPH || this == NEIGHBORS || this == METRICS || this == CONSOLE;
+        return this == MEMBERS
+                || this == SUBGRAPH
+                || this == NEIGHBORS
+                || this == BAN_CHANGES
+                || this == METRICS
+                || this == CONSOLE;
     }
 
     public boolean acceptsBody() {

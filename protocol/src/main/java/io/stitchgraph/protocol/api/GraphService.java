@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.api;
 
+import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import java.util.List;
@@ -29,6 +30,9 @@ public interface GraphService {
 
     /** Lists the edges that start or end at one node. */
     void listNeighbors(ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback);
+
+    /** Lists the bans and unbans that have changed one node's state, oldest first. */
+    void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanChange>> callback);
 
     /** Reads the first chunk of an export of one shard, or of all shards if shardId is null. */
     void startExport(@Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.gateway;
 
+import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
@@ -227,6 +228,11 @@ public final class Gateway implements GraphService {
     public void listNeighbors(
             ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback) {
         startPage(GroupRequest.Scan.Kind.NEIGHBORS, start, limit, VersionedEdge::decode, timeoutMillis, callback);
+    }
+
+    @Override
+    public void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanChange>> callback) {
+        startPage(GroupRequest.Scan.Kind.NODE_BAN_CHANGES, start, limit, BanChange::decode, timeoutMillis, callback);
     }
 
     @Override

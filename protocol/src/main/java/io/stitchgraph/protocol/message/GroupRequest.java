@@ -114,7 +114,9 @@ public sealed interface GroupRequest extends Message
              * The edges that start or end at the node in position; label is ignored. A response whose value is not 0 has no
              * slice, but a string that says why they cannot be read yet.
              */
-            NEIGHBORS
+            NEIGHBORS,
+            /** The ban changes of the node in position, which has the format of NEIGHBORS; label is ignored. */
+            NODE_BAN_CHANGES
         }
 
         /** Returns a position of NEIGHBORS. */

@@ -49,21 +49,20 @@ public final class Listings {
         boolean isMembers = kind == GroupRequest.Scan.Kind.MEMBERS;
         return switch (start) {
             case ListingStart.Node node -> {
-                GroupRequest.Scan.Kind scanKind =
-                        isMembers && node.bannedOnly() ? GroupRequest.Scan.Kind.BANNED_MEMBERS : kind;
-                Read.Body<Page<T>> body = (read, version) -> new NodeReader(
-                                services, read, List.of(node.key()), NodeReader.Purpose.LISTING)
-                        .readAt(version, nodes -> {
-                            Summary summary = nodes.getSummary(0);
-                            if (summary == null) {
-                                read.finish(stamp -> new Page<>(null, 0, List.of(), null, stamp));
-                            } else {
-                                ListingCursor cursor =
-                                        createFirstCursor(scanKind, node.key(), nodes.getLabel(0), version);
-                                new PageReader<>(services, read, cursor, limit, decoder).readFirstPage(summary);
-                            }
-                        });
+                Read.Body<Page<T>> body = (read, version) -> readFirstPage(read, version, kind, node, limit, decoder);
                 yield new Read<>(services, node.mode(), body, callback);
+            }
+            case ListingStart.ComponentId(String componentId, boolean bannedOnly, ReadMode mode) -> {
+                Read.Body<Page<T>> body = (read, version) -> new MemberFinder(services, read, version, key -> {
+                            if (key == null) {
+                                sendEmptyPage(read);
+                            } else {
+                                var node = new ListingStart.Node(key, bannedOnly, mode);
+                                readFirstPage(read, version, kind, node, limit, decoder);
+                            }
+                        })
+                        .findMember(componentId);
+                yield new Read<>(services, mode, body, callback);
             }
             case ListingStart.Cursor text -> {
                 ListingCursor cursor =
@@ -86,9 +85,34 @@ public final class Listings {
                 services, mode, (read, version) -> readExportChunk(read, positionAt.apply(version)), callback);
     }
 
-    /** A node's own edges are all on its shard. */
+    private <T> void readFirstPage(
+            Read<Page<T>> read,
+            long version,
+            GroupRequest.Scan.Kind kind,
+            ListingStart.Node node,
+            int limit,
+            Function<ByteReader, T> decoder) {
+        GroupRequest.Scan.Kind scanKind = kind == GroupRequest.Scan.Kind.MEMBERS && node.bannedOnly()
+                ? GroupRequest.Scan.Kind.BANNED_MEMBERS
+                : kind;
+        new NodeReader(services, read, List.of(node.key()), NodeReader.Purpose.LISTING).readAt(version, nodes -> {
+            Summary summary = nodes.getSummary(0);
+            if (summary == null) {
+                sendEmptyPage(read);
+            } else {
+                ListingCursor cursor = createFirstCursor(scanKind, node.key(), nodes.getLabel(0), version);
+                new PageReader<>(services, read, cursor, limit, decoder).readFirstPage(summary);
+            }
+        });
+    }
+
+    private static <T> void sendEmptyPage(Read<Page<T>> read) {
+        read.finish(stamp -> new Page<>(null, 0, List.of(), null, stamp));
+    }
+
+    /** A node's own edges and ban changes are all on its shard. */
     private ListingCursor createFirstCursor(GroupRequest.Scan.Kind kind, byte[] key, long label, long version) {
-        if (kind != GroupRequest.Scan.Kind.NEIGHBORS) {
+        if (kind != GroupRequest.Scan.Kind.NEIGHBORS && kind != GroupRequest.Scan.Kind.NODE_BAN_CHANGES) {
             return new ListingCursor(kind, label, version, 0, List.of(), 0);
         }
         Partitioner partitioner = services.context().partitioner();

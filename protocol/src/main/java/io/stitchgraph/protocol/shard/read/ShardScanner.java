@@ -176,6 +176,7 @@ public final class ShardScanner {
                                     scan.version(),
                                     nodes -> sendSlice(caller, nodes, BareNode::encode))
                             .start(index, scan.position());
+                case NODE_BAN_CHANGES -> sendSlice(caller, BanChangeScan.readSlice(index, scan), BanChange::encode);
                 case NEIGHBORS -> scanNeighbors(caller, scan);
                 case COMPONENT_EDGES ->
                     new ComponentEdgeReader(
