@@ -4,6 +4,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import java.util.Arrays;
+import java.util.function.Predicate;
 
 /**
  * Encodes the stitcher's input: a concatenation of self-delimiting records, which {@code ChangeBatch} decodes.
@@ -47,11 +48,34 @@ public final class GraphChanges {
         return readNewKey(reader);
     }
 
+    /** Returns whether the records of reader name a key without a label that isMatch accepts. */
+    public static boolean containsNewKey(ByteReader reader, Predicate<byte[]> isMatch) {
+        for (boolean isBanChange = false; reader.hasRemaining(); ) {
+            long header = reader.readVarint();
+            int kind = (int) (header & KIND_MASK);
+            if (kind == NEW_KEY && isMatch.test(copyKey(reader, header))) {
+                return true;
+            }
+            if (kind == LABEL_WITH_SUMMARY) {
+                Summary.decode(reader);
+            }
+            if (isBanChange && kind != NEW_KEY) {
+                reader.skipBytes(reader.readLength());
+            }
+            isBanChange = kind == BAN_CHANGE;
+        }
+        return false;
+    }
+
     private static byte[] readNewKey(ByteReader reader) {
         long header = reader.readVarint();
         if ((header & KIND_MASK) != NEW_KEY) {
             throw new CorruptDataException("header=" + header + " does not start a new key");
         }
+        return copyKey(reader, header);
+    }
+
+    private static byte[] copyKey(ByteReader reader, long header) {
         int length = Keys.checkLength(header >>> KIND_BITS);
         int offset = reader.skipBytes(length);
         return Arrays.copyOfRange(reader.getArray(), offset, offset + length);

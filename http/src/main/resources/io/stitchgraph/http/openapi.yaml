@@ -218,6 +218,29 @@ paths:
               schema: { $ref: "#/components/schemas/BanChangePage" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/hubs:
+    get:
+      operationId: listHubs
+      summary: Lists the nodes with the most edges, or with the most new edges. The selection may be approximate, and each count is exact.
+      parameters:
+        - name: limit
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 1000, default: 20 }
+        - name: order
+          in: query
+          description: "`growth` ranks by the edges of about the last 10 minutes."
+          schema: { type: string, enum: [degree, growth], default: degree }
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/maxLagMillis"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/HubList" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/export:
     get:
       operationId: exportGraph
@@ -887,6 +910,21 @@ components:
         nextCursor: { type: [string, "null"], description: Only null ends the listing. }
         version: { $ref: "#/components/schemas/Version" }
         lagMillis: { $ref: "#/components/schemas/LagMillis" }
+    HubList:
+      type: object
+      required: [hubs, version]
+      properties:
+        hubs: { type: array, items: { $ref: "#/components/schemas/Hub" } }
+        afterVersion: { type: integer, format: int64, description: "With order=growth, the version after which edges count as added." }
+        version: { type: integer, format: int64 }
+        lagMillis: { type: integer }
+    Hub:
+      type: object
+      required: [node, degree]
+      properties:
+        node: { type: string }
+        degree: { type: integer, format: int64, description: The number of its distinct edges in both directions. }
+        addedEdgeCount: { type: integer, format: int64, description: "With order=growth, how many of them first appeared after afterVersion." }
     ExportLine:
       oneOf:
         - $ref: "#/components/schemas/VersionedEdge"

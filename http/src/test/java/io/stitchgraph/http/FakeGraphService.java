@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.StepDurations;
 import io.stitchgraph.protocol.api.BanRequest;
@@ -15,6 +16,7 @@ import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.Hubs;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.Page;
@@ -45,6 +47,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A small versioned graph that answers by breadth-first search. Tests can hold or fail its callbacks. */
 class FakeGraphService implements GraphService {
@@ -91,6 +95,26 @@ class FakeGraphService implements GraphService {
     @Override
     public OperationService getOperations() {
         return operations;
+    }
+
+    @Override
+    public void readHubs(Hubs.Order order, int limit, ReadMode mode, long timeoutMillis, Callback<Hubs> callback) {
+        complete(
+                timeoutMillis,
+                callback,
+                () -> new Hubs(
+                        edges.stream()
+                                .flatMap(stored -> Stream.of(
+                                        stored.edge().source(), stored.edge().target()))
+                                .collect(Collectors.groupingBy(ByteBuffer::wrap, Collectors.counting()))
+                                .entrySet()
+                                .stream()
+                                .map(degree -> new Hub(degree.getKey().array(), degree.getValue(), degree.getValue()))
+                                .sorted(Hub.ORDER)
+                                .limit(limit)
+                                .toList(),
+                        0,
+                        new ReadStamp(version, 0)));
     }
 
     @Override

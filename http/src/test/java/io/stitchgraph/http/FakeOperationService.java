@@ -6,6 +6,9 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.block.BlockChange;
+import io.stitchgraph.protocol.block.BlockGroup;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
@@ -13,6 +16,7 @@ import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationProgress;
 import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.operation.PartEnd;
@@ -28,6 +32,7 @@ final class FakeOperationService implements OperationService {
 
     final Map<Integer, List<Edge>> edgesByShard = new ConcurrentHashMap<>();
     volatile OperationTable table = OperationTable.EMPTY;
+    volatile BlockList blocks = BlockList.EMPTY;
 
     @Override
     public void startLoad(
@@ -62,6 +67,32 @@ final class FakeOperationService implements OperationService {
     @Override
     public void startAudit(String requestId, ReadMode mode, long timeoutMillis, Callback<OperationStatus> callback) {
         startOperation(new OperationRecord.Definition(OperationKind.AUDIT, requestId, TAG, 0, 0), null, callback);
+    }
+
+    @Override
+    public void unblockNodes(
+            String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback) {
+        changeBlocks(OperationKind.UNBLOCK, requestId, blocks.createUnblock(keys), callback);
+    }
+
+    @Override
+    public void addBlocks(String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback) {
+        changeBlocks(OperationKind.BLOCK, requestId, new BlockChange(true, List.of(group)), callback);
+    }
+
+    private void changeBlocks(
+            OperationKind kind, String requestId, BlockChange change, Callback<OperationStatus> callback) {
+        var definition = new OperationRecord.Definition(kind, requestId, TAG, 0, 0);
+        long version = blocks.getVersion() + 1;
+        blocks = blocks.withChange(version, change);
+        table = table.addDoneOperation(
+                definition, new OperationResult(version, Map.of("nodeCount", (long) change.countHashes()), List.of()));
+        callback.handleSuccess(createStatus(table.findByName(definition)));
+    }
+
+    @Override
+    public void readBlocks(long version, long timeoutMillis, Callback<BlockList> callback) {
+        callback.handleSuccess(blocks);
     }
 
     @Override

@@ -227,8 +227,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     @Override
     public ServerStatus getStatus() {
-        return new StatusReporter(context, replicas, rootLink, monitor, router)
-                .getStatus(gateway.getWriteCostInFlight());
+        return new StatusReporter(context, replicas, rootLink, monitor, router).getStatus(gateway.getGauges());
     }
 
     @Override

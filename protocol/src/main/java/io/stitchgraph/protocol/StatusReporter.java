@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects this server's view of the cluster for operators. */
 record StatusReporter(
         ServerContext context, LocalReplicas replicas, RootLink rootLink, ServerMonitor monitor, FrameRouter router) {
-    ServerStatus getStatus(long writeCostInFlight) {
+    ServerStatus getStatus(Map<String, Long> gatewayGauges) {
         Map<String, Long> counters = new TreeMap<>();
         for (Counter counter : Counter.values()) {
             counters.put(counter.name().toLowerCase(Locale.ROOT), context.counters()[counter.ordinal()]);
@@ -33,7 +33,7 @@ record StatusReporter(
         counters.put("messages_sent", context.messenger().getMessageCount());
         counters.put("peer_received_bytes", context.messenger().getReceivedBytes());
         counters.put("elections", replicas.getStoppedElectionCount());
-        Map<String, Long> gauges = new TreeMap<>(Map.of("in_flight_edges", writeCostInFlight));
+        Map<String, Long> gauges = new TreeMap<>(gatewayGauges);
         replicas.getHost().addMetrics(counters, gauges);
 
         List<ServerStatus.LocalReplica> localReplicas = new ArrayList<>();

@@ -13,6 +13,7 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.Hubs;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadMode;
@@ -23,6 +24,7 @@ import java.util.function.Function;
 public final class GraphEndpoints {
     private static final int DEFAULT_PAGE_LIMIT = 1_000;
     private static final int MAX_PAGE_LIMIT = 100_000;
+    private static final int DEFAULT_HUB_LIMIT = 20;
 
     private static final Read.Format<Connected> CONNECTED = GraphJson.createReadFormat(
             Connected::stamp, _ -> 1, (json, result) -> json.writeBooleanField("connected", result.connected()));
@@ -124,6 +126,24 @@ public final class GraphEndpoints {
 
     void listBanChanges(Query query, Exchange exchange) {
         readPage(query, exchange, BAN_CHANGES, service::listBanChanges);
+    }
+
+    void listHubs(Query query, Exchange exchange) {
+        int limit = (int) query.getLong("limit", 1, Hubs.MAX_LIMIT, DEFAULT_HUB_LIMIT);
+        Hubs.Order order = switch (query.hasParameter("order") ? query.getString("order") : "degree") {
+            case "degree" -> Hubs.Order.DEGREE;
+            case "growth" -> Hubs.Order.GROWTH;
+            default -> throw ApiException.createInvalidArgument("order must be degree or growth");
+        };
+        Read.Format<Hubs> format = GraphJson.createReadFormat(
+                Hubs::stamp,
+                result -> result.hubs().size(),
+                (json, result) -> GraphJson.writeHubFields(json, result, order));
+        Read.start(
+                exchange,
+                query.getReadMode(),
+                format,
+                (mode, timeoutMillis, callback) -> service.readHubs(order, limit, mode, timeoutMillis, callback));
     }
 
     void exportGraph(Query query, Exchange exchange) {

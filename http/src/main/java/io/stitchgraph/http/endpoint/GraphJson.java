@@ -5,6 +5,7 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.EncodedList;
+import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.http.call.Read;
 import io.stitchgraph.http.request.GraphRequests;
@@ -13,6 +14,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.Hubs;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadStamp;
 import java.io.IOException;
@@ -129,6 +131,23 @@ final class GraphJson {
             json.writeEndObject();
         }
         json.writeEndArray();
+    }
+
+    static void writeHubFields(JsonGenerator json, Hubs hubs, Hubs.Order order) throws IOException {
+        json.writeArrayFieldStart("hubs");
+        for (Hub hub : hubs.hubs()) {
+            json.writeStartObject();
+            writeTextField(json, "node", hub.key());
+            json.writeNumberField("degree", hub.degree());
+            if (order == Hubs.Order.GROWTH) {
+                json.writeNumberField("addedEdgeCount", hub.addedEdgeCount());
+            }
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        if (order == Hubs.Order.GROWTH) {
+            json.writeNumberField("afterVersion", hubs.afterVersion());
+        }
     }
 
     static void writeExportLines(JsonGenerator json, ExportChunk chunk) throws IOException {

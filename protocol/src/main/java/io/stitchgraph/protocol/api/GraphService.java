@@ -34,6 +34,9 @@ public interface GraphService {
     /** Lists the bans and unbans that have changed one node's state, oldest first. */
     void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanChange>> callback);
 
+    /** Reads the first limit nodes in order. It needs every shard. */
+    void readHubs(Hubs.Order order, int limit, ReadMode mode, long timeoutMillis, Callback<Hubs> callback);
+
     /** Reads the first chunk of an export of one shard, or of all shards if shardId is null. */
     void startExport(@Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
 

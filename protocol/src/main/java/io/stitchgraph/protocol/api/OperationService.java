@@ -1,6 +1,8 @@
 package io.stitchgraph.protocol.api;
 
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.protocol.block.BlockGroup;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
@@ -31,6 +33,15 @@ public interface OperationService {
 
     /** Starts an audit of the version that mode selects, or returns the audit that has requestId. */
     void startAudit(String requestId, ReadMode mode, long timeoutMillis, Callback<OperationStatus> callback);
+
+    /** Ends the blocks of keys, or returns the unblock that has requestId. The result is done. */
+    void unblockNodes(String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback);
+
+    /** Adds blocks of an export, whose nodes must be absent, or returns the operation that has requestId. The result is done. */
+    void addBlocks(String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback);
+
+    /** Returns a list with at least the changes up to version, which must exist. */
+    void readBlocks(long version, long timeoutMillis, Callback<BlockList> callback);
 
     void getOperation(String publicId, long timeoutMillis, Callback<Optional<OperationStatus>> callback);
 

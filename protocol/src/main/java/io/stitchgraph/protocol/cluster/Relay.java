@@ -41,6 +41,7 @@ final class Relay {
                     List.of(),
                     Bytes.EMPTY,
                     lastVersionUpdate.shipping(),
+                    lastVersionUpdate.blockVersion(),
                     List.of());
             members.sendVersionUpdate(serverId, heartbeat, shardId -> {
                 ShardUpdate update = lastUpdates.get(shardId);

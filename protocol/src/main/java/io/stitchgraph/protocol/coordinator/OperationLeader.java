@@ -101,6 +101,8 @@ public final class OperationLeader {
                 table.get().encode(writer);
                 caller.sendResult(0, Bytes.wrap(writer));
             }
+            case OperationRequest.ReadBlocks _ ->
+                throw new IllegalArgumentException("request=" + request + " is for the root's state");
             case OperationRequest.CheckCapacity check -> {
                 String refusal = LoadCapacity.findRefusal(
                         context, check.newNodeCount(), (double) check.newKeyBytes(), check.newLabelCount(), 0);
@@ -231,6 +233,7 @@ public final class OperationLeader {
         OperationTable current = table.get();
         OperationRecord record = switch (request) {
             case OperationChange.Start start -> current.findByName(start.definition());
+            case OperationChange.ChangeBlocks change -> current.findByName(change.definition());
             case OperationChange.FinishPart finish -> current.findRecord(finish.id());
             case OperationChange.Fail fail -> current.findRecord(fail.id());
             case OperationRequest.ReadStatuses read -> current.findByPublicId(read.publicId());

@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.Hubs;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.PlacementChange;
@@ -23,6 +24,7 @@ import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.RoutingWatch;
@@ -34,8 +36,10 @@ import io.stitchgraph.protocol.gateway.call.CheckActivity;
 import io.stitchgraph.protocol.gateway.call.Dispatcher;
 import io.stitchgraph.protocol.gateway.call.MetadataBarrier;
 import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.listing.HubFinder;
 import io.stitchgraph.protocol.gateway.listing.ListingCursor;
 import io.stitchgraph.protocol.gateway.listing.Listings;
+import io.stitchgraph.protocol.gateway.lookup.Blocks;
 import io.stitchgraph.protocol.gateway.lookup.HeavyCache;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
@@ -59,7 +63,9 @@ import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -73,6 +79,9 @@ public final class Gateway implements GraphService {
 
     /** A page also ends at a size in bytes, so a higher limit costs little more. */
     private static final int MAX_PAGE_COST = MAX_LISTING_COST / 64;
+
+    /** A ranking of hubs occupies a worker on every shard. */
+    private static final int HUBS_COST = MAX_LISTING_COST / 16;
 
     private static final int MAX_UNSLICED_READ_KEYS = 1000;
 
@@ -97,6 +106,7 @@ public final class Gateway implements GraphService {
     private final Administration administration;
     private final Services services;
     private final Listings listings;
+    private final HubFinder hubs;
     private final Writes writes;
     private final StageCalls stageCalls;
     private final OperationCalls operations;
@@ -111,18 +121,21 @@ public final class Gateway implements GraphService {
         var dispatcher = new Dispatcher(context);
         var checks = new CheckActivity(context);
         var heavyCache = new HeavyCache(context.settings().heavyThreshold());
+        var readVersions = new ReadVersions(context, rootLink);
         services = new Services(
                 context,
                 dispatcher,
                 new Lookups(context, dispatcher, heavyCache),
-                new ReadVersions(context, rootLink),
+                readVersions,
                 new MetadataBarrier(context.view()),
+                new Blocks(context, dispatcher, readVersions),
                 heavyCache,
                 new RecentChanges(),
                 checks,
                 new BulkQueue(context, checks, Long.MAX_VALUE),
                 new BulkQueue(context, checks, READ_WINDOW_COST));
         listings = new Listings(services);
+        hubs = new HubFinder(services);
         writes = new Writes(services, administration::acceptsWrites);
         stageCalls = new StageCalls(context, dispatcher);
         operations = new OperationCalls(services);
@@ -134,6 +147,11 @@ public final class Gateway implements GraphService {
 
     public StageCalls getStageCalls() {
         return stageCalls;
+    }
+
+    /** Returns the blocks that this server has heard of. */
+    public BlockList getKnownBlocks() {
+        return services.blocks().getList();
     }
 
     public GroupCaller getGroupCaller() {
@@ -152,6 +170,8 @@ public final class Gateway implements GraphService {
     public void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
         services.heavyCache().handleVersionUpdate(versionUpdate);
         services.recentChanges().handleVersionUpdate(versionUpdate);
+        services.blocks().handleVersionUpdate(versionUpdate.version(), versionUpdate.blockVersion());
+        hubs.handleVersionUpdate(versionUpdate);
     }
 
     public void handleDisconnect(int serverId) {
@@ -163,8 +183,12 @@ public final class Gateway implements GraphService {
         scans.startRequest(new SummaryRead(services, label, version, callback), 1, Long.MAX_VALUE, timeoutMillis);
     }
 
-    public long getWriteCostInFlight() {
-        return writes.getCostInFlight();
+    public Map<String, Long> getGauges() {
+        Map<String, Long> gauges = new TreeMap<>();
+        gauges.put("in_flight_edges", writes.getCostInFlight());
+        gauges.put("blocked_nodes", (long) services.blocks().getList().countBlocks());
+        hubs.addGauges(gauges);
+        return gauges;
     }
 
     @Override
@@ -233,6 +257,11 @@ public final class Gateway implements GraphService {
     @Override
     public void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanChange>> callback) {
         startPage(GroupRequest.Scan.Kind.NODE_BAN_CHANGES, start, limit, BanChange::decode, timeoutMillis, callback);
+    }
+
+    @Override
+    public void readHubs(Hubs.Order order, int limit, ReadMode mode, long timeoutMillis, Callback<Hubs> callback) {
+        scans.startRequest(hubs.createRead(order, limit, mode, callback), HUBS_COST, MAX_LISTING_COST, timeoutMillis);
     }
 
     @Override

@@ -8,6 +8,9 @@ import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.block.BlockHasher;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.coordinator.LoadCapacity;
 import io.stitchgraph.protocol.gateway.Gateway;
@@ -36,11 +39,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's worker of a {@link BulkLoadJob}. Its progress restarts with each {@link LoadCommand}. */
 final class LoadProgram implements JobProgram {
+    private static final long BLOCKS_TIMEOUT_MILLIS = 10_000;
+
     private final LongSupplier spareReplicaBytes;
     private final Worker worker;
     private final long operationId;
     private final Partitioner partitioner;
     private final StageCalls stageCalls;
+    private final Gateway gateway;
     private final ReplicaReader replica;
     private final LiveSummaries summaries;
     private final GraphLabeler labeler;
@@ -69,6 +75,7 @@ final class LoadProgram implements JobProgram {
             LongSupplier spareReplicaBytes) {
         this.spareReplicaBytes = spareReplicaBytes;
         this.worker = worker;
+        this.gateway = gateway;
         stageCalls = gateway.getStageCalls();
         summaries =
                 new LiveSummaries(worker, replica, gateway, context.platform().loop());
@@ -141,11 +148,33 @@ final class LoadProgram implements JobProgram {
 
     private void findKeys(long firstVersion) {
         version = firstVersion;
+        worker.<BlockList>callOnLoop(
+                onDone -> gateway.getOperations()
+                        .readBlocks(
+                                firstVersion,
+                                BLOCKS_TIMEOUT_MILLIS,
+                                Callback.create(
+                                        onDone,
+                                        (_, message) -> worker.failJob(
+                                                JobFailure.Cause.UNAVAILABLE,
+                                                "the blocks cannot be read: " + message))),
+                this::findKeys);
+    }
+
+    /** The upload has skipped the nodes that were blocked before it began. Staged edges cannot be taken back. */
+    private void findKeys(BlockList blocks) {
+        var hasher = new BlockHasher();
         byte[] key = new byte[Keys.MAX_LENGTH];
         ReplicaReader.NodeConsumer recordLabel = (keyIndex, label, _) -> {
             if (label == Labels.NONE) {
                 newNodeCount++;
-                newKeyBytes += keys.readKey(keyIndex, key);
+                int length = keys.readKey(keyIndex, key);
+                newKeyBytes += length;
+                if (!blocks.isEmpty() && blocks.containsKey(Arrays.copyOf(key, length), hasher)) {
+                    throw new JobException(
+                            JobFailure.Cause.CAPACITY,
+                            "a node of the load was blocked during its upload; start the load again, which skips that node's edges");
+                }
             } else {
                 liveLabels.set(keyIndex, label);
             }

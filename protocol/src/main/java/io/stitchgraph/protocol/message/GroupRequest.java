@@ -116,7 +116,9 @@ public sealed interface GroupRequest extends Message
              */
             NEIGHBORS,
             /** The ban changes of the node in position, which has the format of NEIGHBORS; label is ignored. */
-            NODE_BAN_CHANGES
+            NODE_BAN_CHANGES,
+            /** The nodes with the most edges after the version in label. It can answer with a string, like NEIGHBORS. */
+            HUBS
         }
 
         /** Returns a position of NEIGHBORS. */

@@ -62,6 +62,7 @@ public sealed interface StreamMessage extends Message {
      * The changes in (previousVersion, version] that concern one subscriber. In a heartbeat the two are equal.
      *
      * @param digest the version's {@code ChangeDigest}, or empty if the version is too large to have one
+     * @param blockVersion the version of the last change of the blocks, or 0
      */
     record VersionUpdate(
             int rootLeaderId,
@@ -71,6 +72,7 @@ public sealed interface StreamMessage extends Message {
             List<HeavyUpdate> heavyUpdates,
             Bytes digest,
             ShippingStatus shipping,
+            long blockVersion,
             List<ShardUpdate> shardUpdates)
             implements StreamMessage {
         static VersionUpdate decode(ByteReader reader) {
@@ -82,6 +84,7 @@ public sealed interface StreamMessage extends Message {
                     reader.readList(StreamMessage::decodeComponent),
                     Bytes.decode(reader),
                     ShippingStatus.decode(reader),
+                    reader.readVarint(),
                     reader.readList(ShardUpdate::decode));
         }
 
@@ -93,12 +96,20 @@ public sealed interface StreamMessage extends Message {
                     .writeVarint(version);
             digest.encode(writer.writeList(heavyUpdates, StreamMessage::encodeComponent));
             shipping.encode(writer);
-            writer.writeList(shardUpdates, ShardUpdate::encode);
+            writer.writeVarint(blockVersion).writeList(shardUpdates, ShardUpdate::encode);
         }
 
         public VersionUpdate withShardUpdates(List<ShardUpdate> updates) {
             return new VersionUpdate(
-                    rootLeaderId, rootTerm, previousVersion, version, heavyUpdates, digest, shipping, updates);
+                    rootLeaderId,
+                    rootTerm,
+                    previousVersion,
+                    version,
+                    heavyUpdates,
+                    digest,
+                    shipping,
+                    blockVersion,
+                    updates);
         }
     }
 

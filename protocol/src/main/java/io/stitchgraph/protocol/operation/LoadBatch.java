@@ -2,10 +2,14 @@ package io.stitchgraph.protocol.operation;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.block.BlockHasher;
+import io.stitchgraph.protocol.block.BlockList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Validated edges of a bulk load, in slices for their sources' shards. Built on any one thread, and then only read. */
 public final class LoadBatch {
@@ -20,6 +24,7 @@ public final class LoadBatch {
     private final Int2ObjectLinkedOpenHashMap<Slice> openSlices = new Int2ObjectLinkedOpenHashMap<>();
     private final List<Slice> slices = new ArrayList<>();
     private final UploadVolume volume = new UploadVolume();
+    private final AtomicInteger skippedCount = new AtomicInteger();
 
     /** expectedBytes is the size of all encoded edges. A loader's batch usually has one shard. */
     public LoadBatch(Partitioner partitioner, int expectedBytes) {
@@ -43,6 +48,23 @@ public final class LoadBatch {
         return batch;
     }
 
+    /** Returns a batch with those edges of slices that name no node of blocks. */
+    public static LoadBatch copyUnblockedEdges(Partitioner partitioner, List<Slice> slices, BlockList blocks) {
+        var hasher = new BlockHasher();
+        List<Edge> edges = new ArrayList<>();
+        for (Slice slice : slices) {
+            for (var reader = new ByteReader(
+                            slice.edges().getArray(), 0, slice.edges().getLength());
+                    reader.hasRemaining(); ) {
+                Edge edge = Edge.decode(reader);
+                if (!blocks.containsKey(edge.source(), hasher) && !blocks.containsKey(edge.target(), hasher)) {
+                    edges.add(edge);
+                }
+            }
+        }
+        return createFromEdges(partitioner, edges);
+    }
+
     /** Copies an encoded edge. The hashes are the partitioner's, and keyBytes is the length of both keys. */
     public void addEdge(byte[] array, int offset, int length, long sourceHash, long targetHash, int keyBytes) {
         int shardId = partitioner.getShard(sourceHash);
@@ -54,6 +76,11 @@ public final class LoadBatch {
         }
         slice.edges().writeRaw(array, offset, length);
         volume.addEdge(sourceHash, targetHash, length, keyBytes);
+    }
+
+    /** Returns where the upload counts the edges that it skips for naming a blocked node. It does not refer to this batch. */
+    public AtomicInteger getSkippedCount() {
+        return skippedCount;
     }
 
     public List<Slice> getSlices() {

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.operation;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.block.BlockChange;
 import org.jspecify.annotations.Nullable;
 
 /** A request that the root logs and applies to its {@link OperationTable}. A repeat changes nothing. */
@@ -57,6 +58,19 @@ public sealed interface OperationChange extends OperationRequest {
         public void encodeFields(ByteWriter writer) {
             end.encode(writer.writeVarint(id));
             writer.writeBoolean(recordsVersion);
+        }
+    }
+
+    /** Adds an operation that applies change at once, unless one has its name. */
+    record ChangeBlocks(OperationRecord.Definition definition, BlockChange change) implements OperationChange {
+        static ChangeBlocks decode(ByteReader reader) {
+            return new ChangeBlocks(OperationRecord.Definition.decode(reader), BlockChange.decode(reader));
+        }
+
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            definition.encode(writer);
+            change.encode(writer);
         }
     }
 

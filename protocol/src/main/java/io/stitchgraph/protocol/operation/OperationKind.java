@@ -3,5 +3,8 @@ package io.stitchgraph.protocol.operation;
 /** What an operation does. The ordinals are part of the root's log and checkpoint, so add kinds at the end. */
 public enum OperationKind {
     LOAD,
-    AUDIT
+    AUDIT,
+    UNBLOCK,
+    /** Adds the blocks of an export. */
+    BLOCK
 }

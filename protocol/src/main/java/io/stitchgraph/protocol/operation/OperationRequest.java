@@ -10,6 +10,7 @@ import java.util.function.Function;
 public sealed interface OperationRequest
         permits OperationChange,
                 OperationRequest.CheckCapacity,
+                OperationRequest.ReadBlocks,
                 OperationRequest.ReadStatuses,
                 OperationRequest.ReadTable,
                 OperationRequest.ReportProgress,
@@ -22,6 +23,14 @@ public sealed interface OperationRequest
         @Override
         public void encodeFields(ByteWriter writer) {
             writer.writeString(publicId);
+        }
+    }
+
+    /** Asks for the {@code BlockPage} that follows a copy of the blocks with entryCount entries and copyVersion. */
+    record ReadBlocks(int entryCount, long copyVersion) implements OperationRequest {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarint(entryCount).writeVarint(copyVersion);
         }
     }
 
@@ -95,7 +104,9 @@ public sealed interface OperationRequest
                 new Type(OperationChange.FinishPart.class, in -> OperationChange.FinishPart.decode(in, 2)),
                 new Type(
                         CheckCapacity.class,
-                        in -> new CheckCapacity(in.readVarint(), in.readVarint(), in.readVarint())));
+                        in -> new CheckCapacity(in.readVarint(), in.readVarint(), in.readVarint())),
+                new Type(OperationChange.ChangeBlocks.class, OperationChange.ChangeBlocks::decode),
+                new Type(ReadBlocks.class, in -> new ReadBlocks(in.readVarint32(), in.readVarint())));
 
         private Codec() {}
 

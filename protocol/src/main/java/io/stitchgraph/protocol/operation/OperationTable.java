@@ -135,6 +135,7 @@ public record OperationTable(
             case OperationChange.Start start -> applyStart(start, computeNextRevision(rootVersion));
             case OperationChange.FinishPart finish -> applyFinishPart(finish, rootVersion);
             case OperationChange.Fail fail -> applyFail(fail);
+            case OperationChange.ChangeBlocks _ -> null; // It makes a version, and so needs addDoneOperation.
             case OperationChange.AttemptChange step -> applyAttemptChange(step);
         };
         return changed == null
@@ -162,6 +163,24 @@ public record OperationTable(
             return recovered.withChangeRevision(newRevision);
         });
         return new OperationTable(newRevision, forgottenVersion, forgottenLoadIds, List.copyOf(newRecords));
+    }
+
+    /** Adds an operation that has begun and ended in the version of result. */
+    public OperationTable addDoneOperation(Definition definition, OperationResult result) {
+        long id = computeNextRevision(result.version());
+        return withRecord(
+                new OperationRecord(
+                        id,
+                        definition,
+                        State.DONE,
+                        Attempt.createUnassigned(1),
+                        List.of(),
+                        0,
+                        LoadReceipts.EMPTY,
+                        result,
+                        "",
+                        id),
+                result.version());
     }
 
     private long computeNextRevision(long rootVersion) {

@@ -92,6 +92,7 @@ class MessageCodecTest {
                     List.of(new HeavyUpdate(5, 6, 7)),
                     Bytes.wrap(new byte[] {8}),
                     new ShippingStatus(new ShippingStatus.Limit(3, 1), LAGGING_DESTINATIONS, 4),
+                    2,
                     List.of(UPDATE)),
             new CallRequest(1, 2, new Shipment(3, 4, new Shipment.Watermark(5, 6, 7), PAYLOAD)),
             new RootCommand.ShippingProgress(1, 2, 3, LAGGING_DESTINATIONS),

@@ -1,5 +1,6 @@
 package io.stitchgraph.storage.edge;
 
+import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
@@ -323,6 +324,14 @@ public final class EdgeStore implements AutoCloseable {
                 callback);
     }
 
+    /**
+     * Passes up to limit of the nodes with the most edges whose first version follows afterVersion, or null as for {@link
+     * #scanEdges}. The selection is approximate in a large store, and the counts are exact. It runs in the background.
+     */
+    public void findHubs(long version, long afterVersion, int limit, Consumer<@Nullable List<Hub>> callback) {
+        submitHubStep(new HubQuery(afterVersion, limit), version, callback);
+    }
+
     /** Passes the number of distinct edges that start or end at the node with key, or null as for {@link #scanEdges}. */
     public void countEdges(byte[] key, long version, Consumer<@Nullable Long> callback) {
         submitStep(
@@ -463,6 +472,21 @@ public final class EdgeStore implements AutoCloseable {
                 result -> {
                     if (result == null) {
                         submitStep(query, version, callback);
+                    } else {
+                        callback.accept(result);
+                    }
+                },
+                () -> callback.accept(null));
+    }
+
+    private void submitHubStep(HubQuery query, long version, Consumer<@Nullable List<Hub>> callback) {
+        this.<@Nullable List<Hub>>submitRead(
+                context.mergeWorker,
+                () -> content.createSource(version),
+                source -> query.readStep(source, context.limits.maxReadCost()),
+                result -> {
+                    if (result == null) {
+                        submitHubStep(query, version, callback);
                     } else {
                         callback.accept(result);
                     }

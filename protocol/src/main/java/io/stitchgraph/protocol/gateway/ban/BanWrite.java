@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.lookup.Blocks;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.gateway.read.VersionCheck;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ public final class BanWrite extends Request<BanResult> {
     private final long requestHash;
 
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
+    private final Set<ByteBuffer> blockedKeys = new HashSet<>();
     /** The parts that may have a position in their leader's queue. */
     private final Set<Part> queuedParts = new LinkedHashSet<>();
 
@@ -120,12 +123,14 @@ public final class BanWrite extends Request<BanResult> {
         version = Math.max(version, partVersion);
         services.context().view().observeVersion(version);
         if (--pendingPartCount == 0) {
-            complete(new BanResult(
-                    version,
-                    keys.stream()
-                            .filter(key -> skippedKeys.contains(ByteBuffer.wrap(key)))
-                            .toList()));
+            complete(new BanResult(version, selectKeys(skippedKeys), selectKeys(blockedKeys)));
         }
+    }
+
+    private List<byte[]> selectKeys(Set<ByteBuffer> selection) {
+        return keys.stream()
+                .filter(key -> selection.contains(ByteBuffer.wrap(key)))
+                .toList();
     }
 
     private final class Part implements Lookups.Listener {
@@ -144,6 +149,22 @@ public final class BanWrite extends Request<BanResult> {
         }
 
         void resolveKeys(List<byte[]> unresolvedKeys, long minVersion) {
+            Blocks blocks = services.blocks();
+            blocks.requireVersion(minVersion);
+            if (!banned || unresolvedKeys.stream().noneMatch(blocks::isBlocked)) {
+                lookUpKeys(unresolvedKeys, minVersion);
+                return;
+            }
+            blocks.runWhenCurrent(BanWrite.this, currentVersion -> {
+                Map<Boolean, List<byte[]>> keysByBlock =
+                        unresolvedKeys.stream().collect(Collectors.partitioningBy(blocks::isBlocked));
+                keysByBlock.getOrDefault(true, List.of()).forEach(key -> blockedKeys.add(ByteBuffer.wrap(key)));
+                skippedKeys.addAll(blockedKeys);
+                lookUpKeys(keysByBlock.getOrDefault(false, List.of()), Math.max(minVersion, currentVersion));
+            });
+        }
+
+        private void lookUpKeys(List<byte[]> unresolvedKeys, long minVersion) {
             at = new Lookups.At(Math.max(minVersion, services.context().view().getLatestVersion()), true);
             shardKeys = unresolvedKeys;
             labels = new long[shardKeys.size()];

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class Request<T> {
     private final Callback<T> callback;
     private @Nullable Runnable onDone;
+    private @Nullable Request<?> child;
     private boolean isDone;
     private long startNanos;
     private long timeoutNanos;
@@ -28,8 +29,15 @@ public abstract class Request<T> {
         timeoutNanos = newTimeoutNanos;
     }
 
-    final void inheritTimeout(Request<?> parent) {
+    private void inheritTimeout(Request<?> parent) {
         setTimeout(parent.startNanos, parent.timeoutNanos);
+    }
+
+    /** Starts newChild with this request's timeout. It replaces an earlier child, and ends with this request at the latest. */
+    public final void startChild(Request<?> newChild) {
+        child = newChild;
+        newChild.inheritTimeout(this);
+        newChild.start();
     }
 
     public final long computeRemainingNanos(long nowNanos) {
@@ -76,6 +84,9 @@ public abstract class Request<T> {
         }
         isDone = true;
         handleDone();
+        if (child != null) {
+            child.fail(ErrorCode.DEADLINE_EXCEEDED, "the parent of this request has ended");
+        }
         if (onDone != null) {
             onDone.run();
         }

@@ -28,7 +28,7 @@ public final class SlicedRequest<I, T> extends Request<T> {
     private final SliceFactory<I, T> factory;
     private final BinaryOperator<T> resultMerger;
     private int startedCount;
-    private @Nullable Request<T> runningSlice;
+
     private @Nullable T mergedResult;
 
     public SlicedRequest(
@@ -52,13 +52,6 @@ public final class SlicedRequest<I, T> extends Request<T> {
     public void start() {
         queue.submitSlice(
                 this, Math.min(1, (startedCount + (double) BulkQueue.SLICE_COST) / items.size()), this::startSlice);
-    }
-
-    @Override
-    public void handleDone() {
-        if (runningSlice != null) {
-            runningSlice.fail(ErrorCode.DEADLINE_EXCEEDED, "the request of this slice has ended");
-        }
     }
 
     /** A request that is behind its due times catches up with a larger slice. */
@@ -89,9 +82,7 @@ public final class SlicedRequest<I, T> extends Request<T> {
                         fail(code, message);
                     }
                 });
-        runningSlice = slice;
-        slice.inheritTimeout(this);
-        slice.start();
+        startChild(slice);
         return (long) cost;
     }
 }

@@ -5,6 +5,7 @@ import io.stitchgraph.protocol.gateway.call.BulkQueue;
 import io.stitchgraph.protocol.gateway.call.CheckActivity;
 import io.stitchgraph.protocol.gateway.call.Dispatcher;
 import io.stitchgraph.protocol.gateway.call.MetadataBarrier;
+import io.stitchgraph.protocol.gateway.lookup.Blocks;
 import io.stitchgraph.protocol.gateway.lookup.HeavyCache;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
@@ -17,6 +18,7 @@ public record Services(
         Lookups lookups,
         ReadVersions readVersions,
         MetadataBarrier metadataBarrier,
+        Blocks blocks,
         HeavyCache heavyCache,
         RecentChanges recentChanges,
         CheckActivity checks,

@@ -9,6 +9,9 @@ import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.block.BlockChange;
+import io.stitchgraph.protocol.block.BlockGroup;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.coordinator.RootCaller;
 import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.call.Call;
@@ -30,6 +33,7 @@ import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +126,31 @@ public final class OperationCalls implements OperationService, RootCaller {
     }
 
     @Override
+    public void unblockNodes(
+            String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback) {
+        changeBlocks(OperationKind.UNBLOCK, requestId, blocks -> blocks.createUnblock(keys), timeoutMillis, callback);
+    }
+
+    @Override
+    public void addBlocks(String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback) {
+        changeBlocks(
+                OperationKind.BLOCK, requestId, _ -> new BlockChange(true, List.of(group)), timeoutMillis, callback);
+    }
+
+    @Override
+    public void readBlocks(long version, long timeoutMillis, Callback<BlockList> callback) {
+        var request = new Request<>(callback) {
+            @Override
+            public void start() {
+                services.blocks()
+                        .runWhenKnown(
+                                this, version, () -> complete(services.blocks().getList()));
+            }
+        };
+        admission.startRequest(request, 1, Long.MAX_VALUE, timeoutMillis);
+    }
+
+    @Override
     public void getOperation(String publicId, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
         if (publicId.isEmpty()) {
             callback.handleSuccess(Optional.empty());
@@ -181,11 +210,42 @@ public final class OperationCalls implements OperationService, RootCaller {
                 kind, name, services.context().platform().random().nextInt(), version, partCount);
     }
 
-    private void startOperation(
-            OperationChange.Start start,
+    /** Passes a list with every change that was committed before this call to onCurrent, or else fails callback. */
+    private void readCurrentBlocks(long timeoutMillis, Callback<?> callback, Consumer<BlockList> onCurrent) {
+        var request = new Request<>(forwardFailure(callback, onCurrent)) {
+            @Override
+            public void start() {
+                services.blocks()
+                        .runWhenCurrent(this, _ -> complete(services.blocks().getList()));
+            }
+        };
+        admission.startRequest(request, 1, MAX_CALL_COUNT, timeoutMillis);
+    }
+
+    private void changeBlocks(
+            OperationKind kind,
+            String requestId,
+            Function<BlockList, BlockChange> createChange,
             long timeoutMillis,
-            Callback<?> callback,
-            Consumer<OperationStatus> onStarted) {
+            Callback<OperationStatus> callback) {
+        LongSupplier remainingMillis = startTimeout(timeoutMillis);
+        readCurrentBlocks(timeoutMillis, callback, blocks -> {
+            BlockChange change = createChange.apply(blocks);
+            String refusal = blocks.findRefusal(change);
+            if (refusal != null) {
+                callback.handleFailure(ErrorCode.INVALID_ARGUMENT, refusal);
+                return;
+            }
+            startOperation(
+                    new OperationChange.ChangeBlocks(createDefinition(kind, requestId, 0, 0), change),
+                    remainingMillis.getAsLong(),
+                    callback,
+                    callback::handleSuccess);
+        });
+    }
+
+    private void startOperation(
+            OperationChange start, long timeoutMillis, Callback<?> callback, Consumer<OperationStatus> onStarted) {
         callForStatus(start, timeoutMillis, forwardFailure(callback, status -> {
             if (status.isPresent()) {
                 onStarted.accept(status.get());

@@ -2,14 +2,17 @@ package io.stitchgraph.protocol.gateway.upload;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.coordinator.RootCaller;
 import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.call.BulkQueue;
 import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.lookup.Blocks;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.ResourceExhaustion;
@@ -23,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +51,9 @@ final class Uploads {
         final UploadVolume volume = new UploadVolume();
         boolean isActive;
 
+        /** True once this server has every block that preceded the load. */
+        boolean hasCurrentBlocks;
+
         Tally(long token) {
             this.token = token;
         }
@@ -53,6 +61,8 @@ final class Uploads {
 
     private final ServerContext context;
     private final RootCaller root;
+    private final Blocks blocks;
+    private final Executor filterWorker;
     private final StageCalls stageCalls;
     private final Admission admission;
     private final BulkQueue queue;
@@ -70,6 +80,8 @@ final class Uploads {
     Uploads(Services services, RootCaller root) {
         context = services.context();
         this.root = root;
+        blocks = services.blocks();
+        filterWorker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);
         stageCalls = new StageCalls(context, services.dispatcher());
         admission = new Admission(context, "batches of bulk loads");
         queue = new BulkQueue(context, services.checks(), WINDOW_SLICE_COUNT * BulkQueue.SLICE_COST);
@@ -137,8 +149,9 @@ final class Uploads {
     private final class Upload extends Request<LoadReceipts> {
         private final OperationRecord load;
         private final List<LoadBatch.Slice> slices;
-        private final UploadVolume volume;
         private final Tally tally;
+        private final AtomicInteger skippedCount;
+        private UploadVolume volume;
         private LoadReceipts receipts = LoadReceipts.EMPTY;
         private int stagedSliceCount;
         private boolean isRunning;
@@ -148,11 +161,43 @@ final class Uploads {
             this.load = load;
             slices = new ArrayList<>(batch.getSlices());
             volume = batch.getVolume();
+            skippedCount = batch.getSkippedCount();
             this.tally = tally;
         }
 
         @Override
         public void start() {
+            if (tally.hasCurrentBlocks || slices.isEmpty()) {
+                skipBlockedEdges();
+                return;
+            }
+            blocks.runWhenCurrent(this, _ -> {
+                tally.hasCurrentBlocks = true;
+                skipBlockedEdges();
+            });
+        }
+
+        private void skipBlockedEdges() {
+            BlockList list = blocks.getList();
+            if (list.isEmpty() || slices.isEmpty()) {
+                submitSlices();
+                return;
+            }
+            List<LoadBatch.Slice> input = List.copyOf(slices);
+            context.runOnWorker(
+                    filterWorker, () -> LoadBatch.copyUnblockedEdges(context.partitioner(), input, list), batch -> {
+                        if (!isDone()) {
+                            skippedCount.set((int)
+                                    (volume.getEdgeCount() - batch.getVolume().getEdgeCount()));
+                            volume = batch.getVolume();
+                            slices.clear();
+                            slices.addAll(batch.getSlices());
+                            submitSlices();
+                        }
+                    });
+        }
+
+        private void submitSlices() {
             int sliceCount = slices.size();
             isRunning = sliceCount > 0;
             runningCount += isRunning ? 1 : 0;

@@ -83,6 +83,7 @@ final class EdgeWrite extends Request<Components> {
 
         @Override
         public void handleExpired(long minVersion) {
+            services.blocks().requireVersion(minVersion);
             at = new Lookups.At(Math.max(at.version(), minVersion), true);
             roundEdges.addElements(roundEdges.size(), edgeIndexes);
             finishPart();
@@ -132,6 +133,15 @@ final class EdgeWrite extends Request<Components> {
     }
 
     private void resolveEdges() {
+        if (services.blocks().namesBlockedNode(edges)) {
+            BlockedEdgeWrite.continueWrite(
+                    services,
+                    this,
+                    edges,
+                    checkKeys,
+                    (rest, onResult) -> new EdgeWrite(services, appends, rest, checkKeys, onResult));
+            return;
+        }
         timer.startStep(TimedStep.LOOKUP);
         boolean isPayment = edges.size() <= MAX_PAYMENT_EDGES && !checkKeys.isEmpty();
         resolution = new Resolution(services, this, keys, roundEdges, at, isPayment, this::appendEdges);

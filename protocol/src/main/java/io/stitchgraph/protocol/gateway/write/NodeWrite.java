@@ -9,6 +9,7 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.lookup.Blocks;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
 import io.stitchgraph.protocol.gateway.read.Services;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Creates the absent nodes among some keys, without an edge or a ban: the root gets a pair of each with itself. */
+/** Creates the absent nodes among some keys unless they are blocked: the root gets a pair of each with itself. */
 final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
     private final Services services;
     private final List<byte[]> keys;
@@ -40,7 +41,25 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
         Map<Integer, List<byte[]>> keysByShard =
                 services.context().partitioner().groupByShard(keys);
         pendingPartCount = keysByShard.size();
-        keysByShard.forEach((shardId, shardKeys) -> new Part(shardId, shardKeys).resolveKeys(0));
+        keysByShard.forEach((shardId, shardKeys) -> startPart(shardId, shardKeys, 0));
+    }
+
+    private void startPart(int shardId, List<byte[]> shardKeys, long minVersion) {
+        Blocks blocks = services.blocks();
+        blocks.requireVersion(minVersion);
+        if (shardKeys.stream().noneMatch(blocks::isBlocked)) {
+            new Part(shardId, shardKeys).resolveKeys(minVersion);
+            return;
+        }
+        blocks.runWhenCurrent(this, currentVersion -> {
+            List<byte[]> allowedKeys =
+                    shardKeys.stream().filter(key -> !blocks.isBlocked(key)).toList();
+            if (allowedKeys.isEmpty()) {
+                finishPart(currentVersion);
+            } else {
+                new Part(shardId, allowedKeys).resolveKeys(Math.max(minVersion, currentVersion));
+            }
+        });
     }
 
     private void finishPart(long partVersion) {
@@ -124,7 +143,7 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
                 hasAppended = true;
                 finishPart(response.value());
             } else {
-                new Part(shardId, shardKeys).resolveKeys(response.value());
+                startPart(shardId, shardKeys, response.value());
             }
         }
     }

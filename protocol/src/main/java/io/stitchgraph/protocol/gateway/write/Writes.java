@@ -15,12 +15,13 @@ import io.stitchgraph.protocol.gateway.call.SlicedRequest;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.message.ResourceExhaustion;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 
 /**
  * Admits the writes of one gateway. Checks have a limit of their own, so that no other write can displace them. Checks
@@ -85,13 +86,27 @@ public final class Writes {
                     timeoutMillis);
         } else {
             // The version of the last slice includes the others, which were acknowledged before it began.
+            List<Integer> skippedEdges = new ArrayList<>();
+            int[] startedCount = {0};
             var write = new SlicedRequest<Edge, Components>(
                     context,
                     services.bulkWrites(),
                     edges,
                     Writes::countBytes,
-                    (slice, isLast, _, onResult) ->
-                            new EdgeWrite(services, appends, slice, isLast ? checkKeys : List.of(), onResult),
+                    (slice, isLast, _, onResult) -> {
+                        int firstIndex = startedCount[0];
+                        startedCount[0] += slice.size();
+                        Consumer<Components> onStored = result -> {
+                            result.skippedEdges().forEach(index -> skippedEdges.add(firstIndex + index));
+                            onResult.handleSuccess(new Components(result.nodes(), result.stamp(), skippedEdges));
+                        };
+                        return new EdgeWrite(
+                                services,
+                                appends,
+                                slice,
+                                isLast ? checkKeys : List.of(),
+                                Callback.create(onStored, onResult::handleFailure));
+                    },
                     (_, later) -> later,
                     callback);
             startWrite(batches, write, itemCount, byteCount, timeoutMillis);
@@ -120,10 +135,7 @@ public final class Writes {
                         keys,
                         key -> key.length,
                         (slice, _, _, onResult) -> createWrite.apply(slice, onResult),
-                        (earlier, later) -> new BanResult(
-                                Math.max(earlier.version(), later.version()),
-                                Stream.concat(earlier.skippedKeys().stream(), later.skippedKeys().stream())
-                                        .toList()),
+                        BanResult::mergeWith,
                         callback);
         startWrite(batches, write, keys.size(), Admission.countKeyBytes(keys), timeoutMillis);
     }

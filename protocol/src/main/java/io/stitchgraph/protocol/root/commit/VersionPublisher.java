@@ -124,6 +124,7 @@ final class VersionPublisher {
                 List.of(),
                 Bytes.EMPTY,
                 computeShipping(),
+                state.getBlocks().getVersion(),
                 List.of());
     }
 
@@ -151,6 +152,7 @@ final class VersionPublisher {
                 changes.heavyUpdates(),
                 digest,
                 publishedShipping,
+                state.getBlocks().getVersion(),
                 List.of());
     }
 

@@ -1,17 +1,23 @@
 package io.stitchgraph.protocol.root.state;
 
+import io.stitchgraph.core.GraphChanges;
 import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.block.BlockChange;
+import io.stitchgraph.protocol.block.BlockHasher;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,20 +38,29 @@ final class EntryStitcher {
             long windowBytes,
             OperationTable operations,
             RootStage stage,
+            BlockList blocks,
             @Nullable StitchResult stageEffects,
             @Nullable String mismatch) {}
 
     private final Stitcher stitcher;
     private final long[] cutIndexes;
+    private final BlockHasher blockHasher = new BlockHasher();
     private long version;
     private OperationTable operations;
     private RootStage stage;
+    private BlockList blocks;
     private boolean hasAcceptedReport;
     private @Nullable String mismatch;
 
     EntryStitcher(
-            Stitcher stitcher, List<ShardBacklog> backlogs, long version, OperationTable operations, RootStage stage) {
+            Stitcher stitcher,
+            List<ShardBacklog> backlogs,
+            long version,
+            OperationTable operations,
+            RootStage stage,
+            BlockList blocks) {
         this.stage = stage;
+        this.blocks = blocks;
         this.operations = operations;
         this.stitcher = stitcher;
         this.version = version;
@@ -103,6 +118,7 @@ final class EntryStitcher {
                 stitcher.getWindowBytes(),
                 operations,
                 stage,
+                blocks,
                 stageEffects,
                 mismatch);
     }
@@ -118,7 +134,18 @@ final class EntryStitcher {
         return change.effects();
     }
 
-    /** Advances the version past each gap and each step of a restore. */
+    /** A change of the blocks is an operation that ends in a version of its own. A repeat changes nothing. */
+    private void applyBlockChange(OperationChange.ChangeBlocks request) {
+        if (operations.findByName(request.definition()) == null) {
+            BlockChange change = blocks.selectEffective(request.change());
+            blocks = blocks.withChange(++version, change);
+            operations = operations.addDoneOperation(
+                    request.definition(),
+                    new OperationResult(version, Map.of("nodeCount", (long) change.countHashes()), List.of()));
+        }
+    }
+
+    /** Advances the version past each gap, each step of a restore and each change of the blocks. */
     private List<RootCommand.MetadataCommand> resolveMetadataCommands(List<RootCommand> commands) {
         List<RootCommand.MetadataCommand> resolved = new ArrayList<>();
         for (RootCommand command : commands) {
@@ -138,6 +165,8 @@ final class EntryStitcher {
             } else if (command instanceof RootCommand.MetadataCommand other) {
                 version += other instanceof RootCommand.SetRestore ? 1 : 0;
                 resolved.add(other);
+            } else if (command instanceof RootCommand.ChangeOperation(OperationChange.ChangeBlocks request)) {
+                applyBlockChange(request);
             }
         }
         return resolved;
@@ -156,7 +185,11 @@ final class EntryStitcher {
         }
         hasAcceptedReport = true;
         cutIndexes[report.shardId()] = report.toIndex();
-        boolean isExpired = report.resolvedVersion() < stitcher.getWindowFloor();
+        // A blocked node is absent, so any write that names it has its key. The gateway's next attempt skips it.
+        boolean isExpired = report.resolvedVersion() < stitcher.getWindowFloor()
+                || (!blocks.isEmpty()
+                        && GraphChanges.containsNewKey(
+                                report.changes().openReader(), key -> blocks.containsKey(key, blockHasher)));
         return new VersionAssignment(
                 report.fromIndex(),
                 report.toIndex(),

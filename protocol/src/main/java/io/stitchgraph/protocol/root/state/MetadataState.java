@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.ClusterMetadata.IdEpoch;
@@ -36,6 +37,7 @@ final class MetadataState {
     private ClusterMetadata metadata;
     private RootStage stage = RootStage.NONE;
     private OperationTable operations = OperationTable.EMPTY;
+    private BlockList blocks = BlockList.EMPTY;
     private int clusterVersion;
     private long upgradeVersion;
     /** Counts from this object's creation. Only the leader uses it, to match its steps with their commits. */
@@ -64,6 +66,7 @@ final class MetadataState {
         state.stage = RootStage.decode(reader);
         state.clusterVersion = formatVersion == 1 ? 0 : reader.readVarint32();
         state.upgradeVersion = formatVersion == 1 ? 0 : reader.readVarint();
+        state.blocks = formatVersion == 1 ? BlockList.EMPTY : BlockList.decode(reader);
         return state;
     }
 
@@ -74,6 +77,7 @@ final class MetadataState {
         operations.encode(writer);
         stage.encode(writer);
         writer.writeVarint(clusterVersion).writeVarint(upgradeVersion);
+        blocks.encode(writer);
     }
 
     int getClusterVersion() {
@@ -82,6 +86,14 @@ final class MetadataState {
 
     long getUpgradeVersion() {
         return upgradeVersion;
+    }
+
+    BlockList getBlocks() {
+        return blocks;
+    }
+
+    void setBlocks(BlockList blocks) {
+        this.blocks = blocks;
     }
 
     RootStage getStage() {

@@ -6,6 +6,7 @@ import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.RootCommand;
@@ -83,7 +84,8 @@ public final class RootState {
         shipping = stored.shipping();
         placement = stored.placement();
         version = stored.version();
-        entryStitcher = new EntryStitcher(stitcher, backlogs, version, metadata.getOperations(), metadata.getStage());
+        entryStitcher = new EntryStitcher(
+                stitcher, backlogs, version, metadata.getOperations(), metadata.getStage(), metadata.getBlocks());
         windowBytes = stitcher.getWindowBytes();
     }
 
@@ -123,6 +125,10 @@ public final class RootState {
 
     public OperationTable getOperations() {
         return metadata.getOperations();
+    }
+
+    public BlockList getBlocks() {
+        return metadata.getBlocks();
     }
 
     public RootStage getStage() {
@@ -202,6 +208,7 @@ public final class RootState {
         result.metadataCommands().forEach(metadata::applyCommand);
         metadata.setOperations(result.operations());
         metadata.setStage(result.stage());
+        metadata.setBlocks(result.blocks());
         if (version > previousVersion) {
             metadata.recordVersion(version, result.labelSequences());
         }

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.shard.read;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BareNode;
+import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.LabeledNode;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
@@ -64,7 +65,8 @@ public final class ShardScanner {
         boolean readsEdges = scan.kind() == GroupRequest.Scan.Kind.COMPONENT_EDGES
                 || scan.kind() == GroupRequest.Scan.Kind.ALL_EDGES
                 || scan.kind() == GroupRequest.Scan.Kind.BARE_NODES
-                || scan.kind() == GroupRequest.Scan.Kind.NEIGHBORS;
+                || scan.kind() == GroupRequest.Scan.Kind.NEIGHBORS
+                || scan.kind() == GroupRequest.Scan.Kind.HUBS;
         boolean hasVersion = follower.hasApplied(scan.version());
         if (!reader.isServing() || (follower.isBehind() && !hasVersion)) {
             ShardReader.refuse(caller);
@@ -177,7 +179,20 @@ public final class ShardScanner {
                                     nodes -> sendSlice(caller, nodes, BareNode::encode))
                             .start(index, scan.position());
                 case NODE_BAN_CHANGES -> sendSlice(caller, BanChangeScan.readSlice(index, scan), BanChange::encode);
-                case NEIGHBORS -> scanNeighbors(caller, scan);
+
+                case NEIGHBORS -> runWithReverseEntries(caller, () -> scanNeighbors(caller, scan));
+                case HUBS ->
+                    runWithReverseEntries(
+                            caller,
+                            () -> log.getEdgeStore()
+                                    .findHubs(
+                                            scan.version(),
+                                            scan.label(),
+                                            scan.limit(),
+                                            hubs -> sendSlice(
+                                                    caller,
+                                                    hubs == null ? null : new Slice<>(hubs, null),
+                                                    Hub::encode)));
                 case COMPONENT_EDGES ->
                     new ComponentEdgeReader(
                                     follower,
@@ -199,21 +214,23 @@ public final class ShardScanner {
     }
 
     private void scanNeighbors(Caller caller, GroupRequest.Scan scan) {
+        var position = new ByteReader(scan.position());
+        byte[] key = position.readBytes();
+        log.getEdgeStore()
+                .readNeighbors(
+                        key,
+                        scan.version(),
+                        position.readBytes(),
+                        scan.limit(),
+                        edges -> sendSlice(
+                                caller, edges == null ? null : addKeyToPosition(key, edges), VersionedEdge::encode));
+    }
+
+    private void runWithReverseEntries(Caller caller, Runnable scan) {
         long upgradeVersion = context.view().getUpgradeVersion();
         int shardCount = context.settings().shardCount();
         if (upgradeVersion == 0 || log.getBackfill().isComplete(shardCount)) {
-            var position = new ByteReader(scan.position());
-            byte[] key = position.readBytes();
-            log.getEdgeStore()
-                    .readNeighbors(
-                            key,
-                            scan.version(),
-                            position.readBytes(),
-                            scan.limit(),
-                            edges -> sendSlice(
-                                    caller,
-                                    edges == null ? null : addKeyToPosition(key, edges),
-                                    VersionedEdge::encode));
+            scan.run();
         } else if (upgradeVersion == ClusterView.UNKNOWN_VERSION) {
             sendSlice(caller, null, VersionedEdge::encode);
         } else {

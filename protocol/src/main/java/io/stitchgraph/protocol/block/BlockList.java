@@ -1,0 +1,180 @@
+package io.stitchgraph.protocol.block;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that no write may name, as keyed hashes, with their history. It is part of the root's replicated state, and
+ * every server has a copy. Immutable. journal/blocks.md has the design.
+ */
+public final class BlockList {
+    public static final BlockList EMPTY = new BlockList(List.of(), List.of());
+
+    /** Bounds the memory of every server, and the size of the root's checkpoints. */
+    public static final int MAX_BLOCK_COUNT = 1_000_000;
+
+    /** Each secret costs one hash of every written key. Only the exports of other clusters add secrets. */
+    public static final int MAX_SECRET_COUNT = 8;
+
+    /** A change that took effect in version. */
+    public record Entry(long version, BlockChange change) {
+        public static Entry decode(ByteReader reader) {
+            return new Entry(reader.readVarint(), BlockChange.decode(reader));
+        }
+
+        public void encode(ByteWriter writer) {
+            change.encode(writer.writeVarint(version));
+        }
+    }
+
+    private final List<Entry> entries;
+
+    /** None is empty. */
+    private final List<BlockGroup> groups;
+
+    private BlockList(List<Entry> entries, List<BlockGroup> groups) {
+        this.entries = entries;
+        this.groups = groups;
+    }
+
+    public static BlockList decode(ByteReader reader) {
+        return EMPTY.withEntries(reader.readList(Entry::decode));
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeList(entries, Entry::encode);
+    }
+
+    /** Returns the changes in ascending order of their versions, which are distinct. */
+    public List<Entry> getEntries() {
+        return entries;
+    }
+
+    /** Returns the version of the last change, or 0. No other history has that version, so it identifies the list. */
+    public long getVersion() {
+        return entries.isEmpty() ? 0 : entries.getLast().version();
+    }
+
+    public List<BlockGroup> getGroups() {
+        return groups;
+    }
+
+    public boolean isEmpty() {
+        return groups.isEmpty();
+    }
+
+    public int countBlocks() {
+        return groups.stream().mapToInt(BlockGroup::getCount).sum();
+    }
+
+    public boolean containsKey(byte[] key, BlockHasher hasher) {
+        for (BlockGroup group : groups) {
+            if (group.containsHash(hasher.hashKey(group.getSecret(), key))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the change that blocks keys. It is valid for any list. The first block draws the secret from random. */
+    public BlockChange createBlock(List<byte[]> keys, RandomGenerator random) {
+        BlockHash secret = isEmpty()
+                ? new BlockHash(random.nextLong(), random.nextLong())
+                : groups.getFirst().getSecret();
+        return new BlockChange(true, List.of(hashKeys(secret, keys)));
+    }
+
+    /** Returns the change that ends this list's blocks of keys. */
+    public BlockChange createUnblock(List<byte[]> keys) {
+        return selectEffective(new BlockChange(
+                false,
+                groups.stream().map(group -> hashKeys(group.getSecret(), keys)).toList()));
+    }
+
+    /** Returns the part of change that this list does not reflect yet. */
+    public BlockChange selectEffective(BlockChange change) {
+        return new BlockChange(
+                change.blocks(),
+                change.groups().stream()
+                        .map(group -> {
+                            BlockGroup current = findGroup(group.getSecret());
+                            return BlockGroup.create(
+                                    group.getSecret(),
+                                    group.streamHashes().filter(hash -> current.containsHash(hash) != change.blocks()));
+                        })
+                        .filter(group -> group.getCount() > 0)
+                        .toList());
+    }
+
+    /** Returns the limit that change would exceed as a sentence, or null. */
+    public @Nullable String findRefusal(BlockChange change) {
+        if (!change.blocks()) {
+            return null;
+        }
+        if (countBlocks() + selectEffective(change).countHashes() > MAX_BLOCK_COUNT) {
+            return "at most %d nodes can be blocked, and %d are; unblock some first"
+                    .formatted(MAX_BLOCK_COUNT, countBlocks());
+        }
+        long secretCount = Stream.concat(groups.stream(), change.groups().stream())
+                .map(BlockGroup::getSecret)
+                .distinct()
+                .count();
+        return secretCount > MAX_SECRET_COUNT
+                ? "a cluster takes the blocks of at most " + MAX_SECRET_COUNT + " unrelated clusters"
+                : null;
+    }
+
+    /** Returns this list if change has no effect. version must exceed {@link #getVersion}. */
+    public BlockList withChange(long version, BlockChange change) {
+        BlockChange effective = selectEffective(change);
+        return effective.groups().isEmpty() ? this : withEntries(List.of(new Entry(version, effective)));
+    }
+
+    public BlockList withEntries(List<Entry> newEntries) {
+        Map<BlockHash, SortedMap<BlockHash, Boolean>> statesBySecret = new LinkedHashMap<>();
+        groups.forEach(group -> statesBySecret.put(group.getSecret(), new TreeMap<>()));
+        for (Entry entry : newEntries) {
+            for (BlockGroup group : entry.change().groups()) {
+                SortedMap<BlockHash, Boolean> states =
+                        statesBySecret.computeIfAbsent(group.getSecret(), _ -> new TreeMap<>());
+                group.streamHashes()
+                        .forEach(hash -> states.put(hash, entry.change().blocks()));
+            }
+        }
+        return new BlockList(
+                Stream.concat(entries.stream(), newEntries.stream()).toList(),
+                statesBySecret.entrySet().stream()
+                        .map(states -> findGroup(states.getKey()).withStates(states.getValue()))
+                        .filter(group -> group.getCount() > 0)
+                        .toList());
+    }
+
+    /** Returns the list as it was in version. */
+    public BlockList rewindTo(long version) {
+        return version >= getVersion()
+                ? this
+                : EMPTY.withEntries(entries.stream()
+                        .filter(entry -> entry.version() <= version)
+                        .toList());
+    }
+
+    private BlockGroup findGroup(BlockHash secret) {
+        return groups.stream()
+                .filter(group -> group.getSecret().equals(secret))
+                .findAny()
+                .orElseGet(() -> BlockGroup.create(secret, Stream.empty()));
+    }
+
+    private static BlockGroup hashKeys(BlockHash secret, List<byte[]> keys) {
+        var hasher = new BlockHasher();
+        return BlockGroup.create(secret, keys.stream().map(key -> hasher.hashKey(secret, key)));
+    }
+}

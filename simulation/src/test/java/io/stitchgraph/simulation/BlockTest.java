@@ -1,0 +1,264 @@
+package io.stitchgraph.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.protocol.api.BanRequest;
+import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.Hubs;
+import io.stitchgraph.protocol.api.OperationService;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.block.BlockGroup;
+import io.stitchgraph.protocol.block.BlockList;
+import io.stitchgraph.protocol.operation.LoadBatch;
+import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.LoadReceipts;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.protocol.operation.PartEnd;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Blocks of absent nodes, as a restore adds them. They reset no window, so only the root's own test stops a stale write. */
+class BlockTest {
+    private static final long TIMEOUT_MILLIS = 10_000;
+    private static final String JUNK = "address:junk";
+
+    private final ScriptedCluster script = new ScriptedCluster(1, 6, 3, 25, 1 << 16);
+    private int requestCount;
+
+    @Test
+    void skipsBlockedNodesInEveryKindOfWriteUntilTheUnblock() {
+        long blockVersion = blockKeys(List.of(JUNK));
+
+        Components mixed = waitFor(sendEdges(
+                1,
+                List.of(createEdge("account:1", "card:1"), createEdge("account:1", JUNK), createEdge(JUNK, JUNK)),
+                "account:1",
+                JUNK));
+        assertThat(mixed.skippedEdges()).containsExactly(1, 2);
+        assertThat(mixed.nodes()).extracting(Components.NodeState::size).containsExactly(2L, 0L);
+        Components skipped = waitFor(sendEdges(2, List.of(createEdge("account:2", JUNK)), "account:2", "card:1"));
+        assertThat(skipped.skippedEdges()).containsExactly(0);
+        assertThat(skipped.nodes()).extracting(Components.NodeState::size).containsExactly(0L, 2L);
+        BanResult ban = waitFor(sendBans(3, "card:1", JUNK));
+        assertThat(ban.blockedKeys()).map(Keys::decodeKey).containsExactly(JUNK);
+        assertThat(ban.skippedKeys()).map(Keys::decodeKey).containsExactly(JUNK);
+        waitFor(this.<Long>send(
+                4,
+                (service, callback) ->
+                        service.writeNodes(Keys.encodeKeys(List.of(JUNK, "account:3")), TIMEOUT_MILLIS, callback)));
+        assertThat(readSizes(JUNK, "account:3")).containsExactly(0L, 1L);
+
+        OperationRecord unblock = unblockKey("first", JUNK);
+        assertThat(unblock.result().version()).isGreaterThan(blockVersion);
+        assertThat(unblock.result().counts()).containsEntry("nodeCount", 1L);
+        for (int serverId : script.cluster.getServerIds()) {
+            assertThat(waitFor(sendEdges(serverId, List.of(createEdge("user:" + serverId, JUNK))))
+                            .skippedEdges())
+                    .isEmpty();
+        }
+        assertThat(readSizes(JUNK)).containsExactly(7L);
+    }
+
+    @Test
+    void ignoresLateCopyOfUnblock() {
+        blockKeys(List.of(JUNK));
+        OperationRecord unblock = unblockKey("first", JUNK);
+        blockKeys(List.of(JUNK));
+
+        assertThat(unblockKey("first", JUNK)).isEqualTo(unblock);
+        assertThat(waitFor(sendEdges(0, List.of(createEdge("account:1", JUNK)))).skippedEdges())
+                .containsExactly(0);
+    }
+
+    @Test
+    void isExactOnServerThatMissedTheBlockOrTheUnblock() {
+        int serverId = script.findServerOutside(ScriptedCluster.ROOT);
+
+        script.cluster.getNetwork().isolateServer(serverId);
+        blockKeys(List.of(JUNK, "card:junk", "device:junk"));
+        Call<Components> write =
+                sendEdges(serverId, List.of(createEdge("account:1", "card:1"), createEdge("account:1", JUNK)));
+        Call<BanResult> ban = sendBans(serverId, "card:junk");
+        Call<Long> nodes = send(
+                serverId,
+                (service, callback) ->
+                        service.writeNodes(Keys.encodeKeys(List.of("device:junk")), TIMEOUT_MILLIS, callback));
+        script.cluster.getNetwork().healPartitions();
+
+        assertThat(waitFor(write).skippedEdges()).containsExactly(1);
+        assertThat(waitFor(ban).blockedKeys()).hasSize(1);
+        waitFor(nodes);
+        assertThat(readSizes("account:1", JUNK, "card:junk", "device:junk")).containsExactly(2L, 0L, 0L, 0L);
+
+        script.cluster.getNetwork().isolateServer(serverId);
+        unblockKey("first", JUNK);
+        write = sendEdges(serverId, List.of(createEdge("account:1", JUNK)));
+        script.cluster.getNetwork().healPartitions();
+        assertThat(waitFor(write).skippedEdges()).isEmpty();
+        assertThat(readSizes(JUNK)).containsExactly(3L);
+    }
+
+    @Test
+    void keepsManyBlocksThroughCheckpointsAndPowerLoss() {
+        for (int part = 0; part < 3; part++) {
+            blockKeys(IntStream.range(5000 * part, 5000 * (part + 1))
+                    .mapToObj(index -> "ip:" + 7 * index)
+                    .toList());
+        }
+        IntStream.range(0, 100)
+                .forEach(index -> waitFor(sendEdges(0, List.of(createEdge("account:" + index, "card:" + index)))));
+        script.cluster.getServerIds().forEach(id -> script.getServer(id).losePower());
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+        script.cluster.waitUntilReady();
+        script.runFor(Duration.ofSeconds(3));
+        assertThat(script.getCounter("checkpoints_restored")).isPositive();
+
+        List<Edge> edges = IntStream.range(0, 3000)
+                .mapToObj(index -> createEdge("user:" + index, "ip:" + 30 * index))
+                .toList();
+        Call<Components> write = sendEdges(2, edges);
+        for (int index = 0; index < 20; index++) {
+            sendEdges(
+                    2, List.of(createEdge("account:0", "card:0")), "card:0"); // Checks make the write yield in slices.
+        }
+        assertThat(waitFor(write).skippedEdges())
+                .isEqualTo(IntStream.range(0, 3000)
+                        .filter(index -> index % 7 == 0)
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
+    void skipsBlockedNodesInLaterLoadAndFailsLoadThatHasStagedOne() {
+        List<Edge> edges = List.of(createEdge("account:1", "card:1"), createEdge("account:1", JUNK));
+        assertThat(loadEdges(edges, () -> blockKeys(List.of(JUNK))).error()).contains("blocked during its upload");
+        assertThat(readSizes("account:1", JUNK)).containsExactly(0L, 0L);
+
+        assertThat(loadEdges(edges, () -> {}).result().counts()).containsEntry("edgeCount", 1L);
+        assertThat(readSizes("account:1", JUNK)).containsExactly(2L, 0L);
+    }
+
+    @Test
+    void reportsFastestGrowthOnRootLeader() {
+        waitFor(sendEdges(
+                0,
+                IntStream.range(0, 900)
+                        .mapToObj(index -> createEdge("account:" + index, "ip:old"))
+                        .toList()));
+        script.runFor(Duration.ofMinutes(11));
+        waitFor(sendEdges(
+                0,
+                IntStream.range(0, 1200)
+                        .mapToObj(index -> createEdge("account:" + index, "ip:old"))
+                        .toList()));
+        waitFor(sendEdges(
+                0,
+                IntStream.range(0, 150)
+                        .mapToObj(index -> createEdge("account:" + index, JUNK))
+                        .toList()));
+        script.runFor(Duration.ofSeconds(100));
+
+        assertThat(script.cluster
+                        .findStatus(script.getLeaderId(ScriptedCluster.ROOT))
+                        .orElseThrow()
+                        .gauges())
+                .containsEntry("hub_added_edges", 300L)
+                .containsEntry("new_hub_added_edges", 150L);
+        Hubs hubs = waitFor(send(
+                1,
+                (service, callback) ->
+                        service.readHubs(Hubs.Order.GROWTH, 2, ReadMode.FRESH, TIMEOUT_MILLIS, callback)));
+        assertThat(hubs.hubs())
+                .map(hub -> Keys.decodeKey(hub.key()) + " " + hub.degree() + " " + hub.addedEdgeCount())
+                .containsExactly("ip:old 1200 300", JUNK + " 150 150");
+    }
+
+    private OperationRecord loadEdges(List<Edge> edges, Runnable afterUpload) {
+        String name = "load" + requestCount++;
+        String id = this.<OperationStatus>callOperations((operations, callback) ->
+                        operations.startLoad(name, 1, LoadPart.createUnfinished(1, 1, 0, 0), TIMEOUT_MILLIS, callback))
+                .record()
+                .formatPublicId();
+        LoadReceipts receipts = callOperations((operations, callback) -> operations.stageEdges(
+                id, LoadBatch.createFromEdges(operations.getPartitioner(), edges), TIMEOUT_MILLIS, callback));
+        afterUpload.run();
+        this.<Optional<OperationStatus>>callOperations((operations, callback) ->
+                operations.finishPart(id, new PartEnd(1, edges.size(), receipts), TIMEOUT_MILLIS, callback));
+        script.runFor(Duration.ofSeconds(10));
+        return this.<Optional<OperationStatus>>callOperations(
+                        (operations, callback) -> operations.getOperation(id, TIMEOUT_MILLIS, callback))
+                .orElseThrow()
+                .record();
+    }
+
+    private long blockKeys(List<String> keys) {
+        BlockGroup group = BlockList.EMPTY
+                .createBlock(Keys.encodeKeys(keys), new SplittableRandom(1))
+                .groups()
+                .getFirst();
+        String requestId = "block" + requestCount++;
+        return this.<OperationStatus>callOperations(
+                        (operations, callback) -> operations.addBlocks(requestId, group, TIMEOUT_MILLIS, callback))
+                .record()
+                .result()
+                .version();
+    }
+
+    private OperationRecord unblockKey(String requestId, String key) {
+        return this.<OperationStatus>callOperations((operations, callback) ->
+                        operations.unblockNodes(requestId, Keys.encodeKeys(List.of(key)), TIMEOUT_MILLIS, callback))
+                .record();
+    }
+
+    private <T> T callOperations(BiConsumer<OperationService, Callback<T>> call) {
+        return waitFor(send(
+                script.getLeaderId(ScriptedCluster.ROOT),
+                (service, callback) -> call.accept(service.getOperations(), callback)));
+    }
+
+    private List<Long> readSizes(String... keys) {
+        Components result = waitFor(send(
+                0,
+                (service, callback) -> service.readComponents(
+                        Keys.encodeKeys(List.of(keys)), ReadMode.FRESH, TIMEOUT_MILLIS, callback)));
+        return result.nodes().stream().map(Components.NodeState::size).toList();
+    }
+
+    private Call<Components> sendEdges(int serverId, List<Edge> edges, String... checkKeys) {
+        return send(
+                serverId,
+                (service, callback) ->
+                        service.writeEdges(edges, Keys.encodeKeys(List.of(checkKeys)), TIMEOUT_MILLIS, callback));
+    }
+
+    private Call<BanResult> sendBans(int serverId, String... keys) {
+        var request = new BanRequest(Keys.encodeKeys(List.of(keys)), true, OptionalLong.empty(), "");
+        return send(serverId, (service, callback) -> service.writeBans(request, TIMEOUT_MILLIS, callback));
+    }
+
+    private <T> Call<T> send(int serverId, BiConsumer<GraphService, Callback<T>> request) {
+        return script.client.sendCall("request", serverId, TIMEOUT_MILLIS, request);
+    }
+
+    private <T> T waitFor(Call<T> call) {
+        assertThat(script.client.waitForCall(call).isSuccessful())
+                .as(call::describeFailure)
+                .isTrue();
+        return call.getResult();
+    }
+
+    private static Edge createEdge(String source, String target) {
+        return new Edge(Keys.encodeKey(source), Keys.encodeKey(target), Keys.encodeKey("link"));
+    }
+}

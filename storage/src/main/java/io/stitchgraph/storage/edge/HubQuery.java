@@ -1,0 +1,117 @@
+package io.stitchgraph.storage.edge;
+
+import io.stitchgraph.core.Hub;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the nodes that have gained the most edges after a version. It counts the edges of a {@link HubEstimator}'s
+ * candidates exactly, the largest first, until none can enter the result. Its steps are like those of a {@link
+ * NeighborhoodQuery}.
+ */
+final class HubQuery {
+    /** The estimate decodes as many entries as this many reads. */
+    private static final int ESTIMATE_STEP_COUNT = 32;
+
+    /** Beyond the limit, because an estimate can be too high. */
+    private static final int SPARE_CANDIDATE_COUNT = 4096;
+
+    /** Seeking a candidate takes about as long as decoding this many entries. */
+    private static final int SEEK_COST = 256;
+
+    private final long afterVersion;
+    private final int limit;
+    private final List<Hub> hubs = new ArrayList<>();
+    private @Nullable List<HubEstimator.Candidate> candidates;
+    private int remainingCost;
+
+    // The progress in the last candidate. Several keys can have its hash.
+    private @Nullable EdgeView position;
+    private final List<Tally> tallies = new ArrayList<>();
+
+    private static final class Tally {
+        final byte[] key;
+        long degree;
+        long addedEdgeCount;
+
+        Tally(byte[] key) {
+            this.key = key;
+        }
+    }
+
+    HubQuery(long afterVersion, int limit) {
+        this.afterVersion = afterVersion;
+        this.limit = limit;
+    }
+
+    /** Returns the result in {@link Hub#ORDER}, or null if another step must follow. */
+    @Nullable
+    List<Hub> readStep(EdgeSource source, int maxCost) {
+        if (candidates == null) {
+            candidates = new HubEstimator(source, afterVersion, ESTIMATE_STEP_COUNT * maxCost)
+                    .selectCandidates(limit + SPARE_CANDIDATE_COUNT);
+            return null;
+        }
+        remainingCost = maxCost;
+        List<Run> runs = source.listRuns();
+        while (!candidates.isEmpty()
+                && (hubs.size() < limit
+                        || candidates.getLast().entryCount() > hubs.getLast().addedEdgeCount())) {
+            if (remainingCost <= 0
+                    || !countEntries(source, runs, candidates.getLast().sourceHash())) {
+                return null;
+            }
+            remainingCost -= SEEK_COST;
+            candidates.removeLast();
+            tallies.stream()
+                    .filter(tally -> tally.addedEdgeCount > 0)
+                    .forEach(tally -> hubs.add(new Hub(tally.key, tally.degree, tally.addedEdgeCount)));
+            hubs.sort(Hub.ORDER);
+            hubs.subList(Math.min(limit, hubs.size()), hubs.size()).clear();
+            tallies.clear();
+            position = null;
+        }
+        return hubs;
+    }
+
+    /** Returns false if the step has ended first. */
+    private boolean countEntries(EdgeSource source, List<Run> runs, int sourceHash) {
+        EdgeView start = position == null ? EdgeView.createLowerBound(sourceHash) : position;
+        List<RunCursor> cursors = new ArrayList<>();
+        for (Run run : runs) {
+            RunCursor cursor = run.openCursor(0, source.version());
+            if (run.mayContainSource(sourceHash) && cursor.seekEdge(start, EdgeView.getMaxSortKey(sourceHash))) {
+                cursors.add(cursor);
+            }
+        }
+        var entries = new MergeIterator(cursors);
+        for (EdgeView entry = entries.readNextEdge();
+                entry != null && EdgeView.getSourceHash(entry.sortKey) == sourceHash;
+                entry = entries.readNextEdge()) {
+            if (remainingCost-- == 0) {
+                position = Positions.decodePosition(Positions.encodePosition(entry));
+                return false;
+            }
+            long firstVersion = source.findFirstVersion(entry);
+            if (firstVersion != EdgeHistory.ABSENT) {
+                Tally tally = findTally(entry);
+                tally.degree++;
+                tally.addedEdgeCount += firstVersion > afterVersion ? 1 : 0;
+            }
+        }
+        return true;
+    }
+
+    private Tally findTally(EdgeView entry) {
+        for (Tally tally : tallies) {
+            if (entry.hasSource(tally.key, 0, tally.key.length)) {
+                return tally;
+            }
+        }
+        tallies.add(new Tally(
+                Arrays.copyOfRange(entry.array, entry.sourceOffset, entry.sourceOffset + entry.sourceLength)));
+        return tallies.getLast();
+    }
+}
