@@ -16,6 +16,14 @@ public final class ShardSet {
         this.members = members;
     }
 
+    public static ShardSet copyOf(MutableShardSet shards) {
+        var members = new MutableShardSet();
+        for (int shardId = shards.getNextShard(0); shardId >= 0; shardId = shards.getNextShard(shardId + 1)) {
+            members.addShard(shardId);
+        }
+        return new ShardSet(members);
+    }
+
     /** Returns the smallest member that is at least fromShard, or -1. */
     public int getNextShard(int fromShard) {
         return members.getNextShard(Math.max(fromShard, 0));

@@ -29,6 +29,21 @@ final class ReferenceGraph {
         }
     }
 
+    void removeEdge(String source, String target) {
+        addNode(source).removeIf(target::equals);
+        addNode(target).removeIf(source::equals);
+    }
+
+    void removeNode(String key) {
+        List.copyOf(addNode(key)).forEach(neighbor -> removeEdge(key, neighbor));
+        neighbors.remove(key);
+        bannedKeys.remove(key);
+    }
+
+    List<String> listNeighbors(String key) {
+        return List.copyOf(neighbors.getOrDefault(key, List.of()));
+    }
+
     boolean isBanned(String key) {
         return bannedKeys.contains(key);
     }

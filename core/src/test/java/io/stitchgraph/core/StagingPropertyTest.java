@@ -9,7 +9,6 @@ import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
-import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,14 +29,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs random writes, loads and drops on two replicas of every shard. One applies chunks between the versions, and the
+ * Runs random writes, loads, removals and drops on two replicas of every shard. One applies chunks between the versions, and the
  * other only at the activation.
  */
 class StagingPropertyTest {
     private static final int SHARD_COUNT = 3;
     private static final int HEAVY_THRESHOLD = 12;
 
-    private record Snapshot(long version, List<SortedSet<String>> components, Set<String> bannedKeys) {}
+    private record Snapshot(long version, List<SortedSet<String>> components, Set<String> bannedKeys, List<Ban> bans) {}
+
+    private record Ban(String key, boolean banned, long version) {}
 
     private final ReferenceGraph reference = new ReferenceGraph();
     private final List<Snapshot> snapshots = new ArrayList<>();
@@ -45,6 +46,9 @@ class StagingPropertyTest {
             Stream.generate(() -> new ChunkWriter(64)).limit(SHARD_COUNT).toList();
     private final List<List<byte[]>> chunks =
             Stream.<List<byte[]>>generate(ArrayList::new).limit(SHARD_COUNT).toList();
+    /** The changes of the nodes since they were last absent. */
+    private final List<Ban> bans = new ArrayList<>();
+
     private TestGraph early = new TestGraph(SHARD_COUNT);
     private TestGraph late = early;
     private SplittableRandom random = new SplittableRandom(0);
@@ -61,10 +65,14 @@ class StagingPropertyTest {
         for (int round = 0; round < 5; round++) {
             writeVersion();
             runLoad(round == 1 || random.nextInt(4) == 0);
+            for (int count = random.nextInt(3); count > 0; count--) {
+                runRemoval(random.nextInt(4) == 0);
+            }
         }
         writeVersion();
 
         snapshots.forEach(this::checkSnapshot);
+        snapshots.forEach(this::checkBanChanges);
         List<SortedSet<String>> components = snapshots.getLast().components();
         assertThat(early.stitcher.getComponentCount()).isEqualTo(components.size());
         assertThat(early.indexes.stream().mapToLong(LabelIndex::getNodeCount).sum())
@@ -73,6 +81,15 @@ class StagingPropertyTest {
         assertThat(early.stitcher.getLargestComponents())
                 .allMatch(component -> component.size()
                         == early.findSummary(component.label(), early.version).size());
+        early.runRankingScans().forEach(early.stitcher::addRankingResult);
+        assertThat(early.stitcher.getLargestComponents().stream()
+                        .map(component -> (int) component.size())
+                        .toList())
+                .isEqualTo(components.stream()
+                        .map(Set::size)
+                        .sorted(Comparator.reverseOrder())
+                        .limit(10)
+                        .toList());
     }
 
     @Test
@@ -129,15 +146,22 @@ class StagingPropertyTest {
             reference.addEdge(source, target);
             List.of(early, late).forEach(graph -> graph.addEdge(source, target));
         }
-        String key = drawKey();
-        boolean banned = !reference.isBanned(key);
-        reference.changeBan(key, banned);
-        List.of(early, late).forEach(graph -> graph.changeBan(key, banned).commitVersion());
+        for (String key : Stream.generate(() -> "key:" + random.nextInt(keyCount / 8))
+                .limit(6)
+                .distinct()
+                .toList()) {
+            boolean banned = !reference.isBanned(key);
+            reference.changeBan(key, banned);
+            bans.add(new Ban(key, banned, early.version + 1));
+            List.of(early, late).forEach(graph -> graph.changeBan(key, banned));
+        }
+        List.of(early, late).forEach(TestGraph::commitVersion);
         recordSnapshot();
     }
 
     private void recordSnapshot() {
-        snapshots.add(new Snapshot(early.version, reference.findComponents(), reference.copyBannedKeys()));
+        snapshots.add(
+                new Snapshot(early.version, reference.findComponents(), reference.copyBannedKeys(), List.copyOf(bans)));
     }
 
     private void runLoad(boolean isDropped) {
@@ -150,7 +174,7 @@ class StagingPropertyTest {
         int[] labelCounts = new int[SHARD_COUNT];
         Map<String, Long> stagedLabels = new HashMap<>();
         for (SortedSet<String> component : load.findComponents()) {
-            int home = random.nextInt(SHARD_COUNT);
+            int home = early.partitioner.getShard(component.first().getBytes(UTF_8));
             labelCounts[home] += random.nextInt(1, 3);
             long label = Labels.createLabel(home, lastSequences[home] + labelCounts[home]);
             writers.get(home).addHiddenSummary(label, component.size(), collectShards(early, component));
@@ -160,22 +184,97 @@ class StagingPropertyTest {
             byte[] bytes = key.getBytes(UTF_8);
             writers.get(early.partitioner.getShard(bytes)).addNode(label, bytes, 0, bytes.length);
         });
-        chunks.forEach(List::clear);
-        List.of(early, late).forEach(graph -> graph.stitcher.reserveLabels(graph.version + 1, labelCounts));
-        applyStageDelta(shardId -> new StageDelta.Reserve(lastSequences[shardId] + 1, labelCounts[shardId]));
+        reserveLabels(labelCounts);
         for (int count = 0; count < 3; count++) {
             applyChunks(early, random.nextDouble());
             writeVersion();
         }
         if (isDropped) {
-            if (random.nextBoolean()) {
-                applyStageDelta(_ -> new StageDelta.Drop());
-                early.indexes.getFirst().getStage().runCleanupStep();
-            }
+            dropStage();
             return;
         }
         edges.forEach(edge -> reference.addEdge(edge.getFirst(), edge.getLast()));
-        StitcherSwitch changes = writeDeferredRecords(stagedLabels);
+        activateStage(writeDeferredRecords(stagedLabels));
+    }
+
+    private void reserveLabels(int[] labelCounts) {
+        int[] lastSequences = early.stitcher.copyLabelSequences();
+        chunks.forEach(List::clear);
+        List.of(early, late).forEach(graph -> graph.stitcher.reserveLabels(graph.version + 1, labelCounts));
+        applyStageDelta(shardId -> new StageDelta.Reserve(lastSequences[shardId] + 1, labelCounts[shardId]));
+    }
+
+    /** The next reservation drops the stage too. */
+    private void dropStage() {
+        writers.forEach(ChunkWriter::drainChunks);
+        if (random.nextBoolean()) {
+            applyStageDelta(_ -> new StageDelta.Drop());
+            early.indexes.getFirst().getStage().runCleanupStep();
+        }
+    }
+
+    /**
+     * Stages successors of arbitrary keys first, also of absent ones. The final records replace those that are wrong. An
+     * image that is captured before the stage must not see it.
+     */
+    private void runRemoval(boolean isDropped) {
+        LabelIndex imagedIndex = early.indexes.getFirst();
+        long imageVersion = early.version;
+        ImageCopier image = imagedIndex.canSnapshot(imageVersion) ? new ImageCopier(imagedIndex) : null;
+        var split = new TestSplit(early, writers, random);
+        int[] labelCounts = new int[SHARD_COUNT];
+        Arrays.fill(labelCounts, 2 * keyCount);
+        reserveLabels(labelCounts);
+        int changeCount = random.nextBoolean() ? 3 : keyCount / 4;
+        for (int round = 0; round < 3; round++) {
+            Stream.generate(this::drawKey).limit(changeCount).forEach(split::stageArbitrarySuccessor);
+            applyChunks(early, random.nextDouble());
+            writeVersion();
+        }
+        if (isDropped) {
+            dropStage();
+        } else {
+            removeAtRandom(changeCount);
+            activateStage(split.stageComponents(snapshots.getLast().components(), reference));
+        }
+        if (image != null) {
+            checkImage(image, imageVersion);
+        }
+    }
+
+    private void removeAtRandom(int changeCount) {
+        for (int count = 0; count < changeCount; count++) {
+            String key = drawKey();
+            if (random.nextInt(3) == 0) {
+                reference.removeNode(key);
+                bans.removeIf(ban -> ban.key().equals(key));
+            } else {
+                reference.listNeighbors(key).stream().limit(2).forEach(other -> reference.removeEdge(key, other));
+            }
+        }
+    }
+
+    private void checkImage(ImageCopier image, long version) {
+        var restored = new LabelIndex(early.partitioner, 0, HEAVY_THRESHOLD, TestGraph.MEMORY);
+        image.restoreImage(restored);
+        List<LabeledNode> expectedNodes =
+                TestGraph.readAllSlices(position -> late.indexes.getFirst().listNodes(version, position, 50), 50);
+        assertThat(TestGraph.readAllSlices(position -> restored.listNodes(version, position, 50), 50).stream()
+                        .map(node -> new String(node.key(), UTF_8))
+                        .toList())
+                .isEqualTo(expectedNodes.stream()
+                        .map(node -> new String(node.key(), UTF_8))
+                        .toList());
+        var batch = new NodeBatch();
+        expectedNodes.forEach(node -> batch.addKey(node.key(), 0, node.key().length, version));
+        restored.findNodes(batch);
+        assertThat(IntStream.range(0, batch.getCount())
+                        .mapToObj(batch::getLabel)
+                        .toList())
+                .isEqualTo(expectedNodes.stream().map(LabeledNode::label).toList());
+    }
+
+    private void activateStage(StitcherSwitch changes) {
         for (TestGraph graph : List.of(early, late)) {
             applyChunks(graph, 1);
             graph.stitcher.applySwitch(graph.version + 1, changes);
@@ -206,6 +305,13 @@ class StagingPropertyTest {
             }
             long survivor = labels.getFirst();
             MutableShardSet shards = collectShards(early, component);
+            component.stream()
+                    .map(early::getLabel)
+                    .filter(label -> label != Labels.NONE)
+                    .distinct()
+                    .flatMapToInt(label -> Arrays.stream(
+                            early.findSummary(label, early.version).shards().toArray()))
+                    .forEach(shards::addShard);
             long bannedCount = component.stream().filter(reference::isBanned).count();
             if (labels.size() > 1) {
                 writers.forEach(writer -> writer.addLink(survivor, labels.getLast()));
@@ -219,12 +325,8 @@ class StagingPropertyTest {
                 writers.get(Labels.getHomeShard(survivor)).addSummary(survivor, component.size(), bannedCount, shards);
             }
             removedLabels.addAll(labels);
-            var encoded = new ByteWriter();
-            shards.encode(encoded);
             added.add(new StitcherSwitch.Component(
-                    survivor,
-                    new Summary(
-                            component.size(), bannedCount, ShardSet.decode(new ByteReader(encoded.toByteArray())))));
+                    survivor, new Summary(component.size(), bannedCount, ShardSet.copyOf(shards))));
         }
         return new StitcherSwitch(
                 removedLabels,
@@ -288,6 +390,14 @@ class StagingPropertyTest {
                         .forEach(key -> alternating.add(new String(key, UTF_8)));
             }
             assertThat(alternating).isEqualTo(members);
+            assertThat(IntStream.range(0, SHARD_COUNT)
+                            .mapToObj(shardId -> TestGraph.readAllSlices(
+                                    position -> drawIndex(shardId).listMembers(label, version, true, position, 1), 1))
+                            .flatMap(List::stream)
+                            .map(key -> new String(key, UTF_8))
+                            .sorted()
+                            .toList())
+                    .isEqualTo(banned);
         }
         Map<String, Long> listedLabels = IntStream.range(0, SHARD_COUNT)
                 .mapToObj(shardId ->
@@ -301,6 +411,24 @@ class StagingPropertyTest {
                     .isEqualTo(new TestGraph.Node(
                             expectedLabels.getOrDefault(key, Labels.NONE),
                             snapshot.bannedKeys().contains(key)));
+        }
+    }
+
+    private void checkBanChanges(Snapshot snapshot) {
+        long version = snapshot.version();
+        assertThat(IntStream.range(0, SHARD_COUNT)
+                        .mapToObj(shardId -> TestGraph.readAllSlices(
+                                position -> drawIndex(shardId).listBanChanges(version, position, 3), 3))
+                        .flatMap(List::stream)
+                        .map(change -> new Ban(new String(change.node(), UTF_8), change.banned(), change.version())))
+                .containsExactlyInAnyOrderElementsOf(snapshot.bans());
+        Map<String, BanDecision> expectedDecisions = snapshot.bans().stream()
+                .collect(Collectors.toMap(
+                        Ban::key, ban -> BanDecision.createFor(ban.banned(), ban.version()), BanDecision::mergeWith));
+        for (int index = 0; index < keyCount / 8; index++) {
+            byte[] key = ("key:" + index).getBytes(UTF_8);
+            assertThat(drawIndex(early.partitioner.getShard(key)).findLastBanChanges(key, version))
+                    .isEqualTo(expectedDecisions.getOrDefault("key:" + index, BanDecision.NONE));
         }
     }
 

@@ -8,14 +8,20 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Writes the chunks of one shard's label stage. A chunk is a boolean, true if it is hidden, and {@link DeltaWriter}
+ * Writes the chunks of one shard's label stage. A chunk is its kind and {@link DeltaWriter}
  * records. One thread at a time may use it.
  *
  * <p><em>Hidden</em> records give reserved labels their nodes and first summaries, in any order. A node whose key exists
  * before the activation is void. <em>Deferred</em> records take effect at the activation, and a later one replaces an
- * earlier one of the same kind for the same label.
+ * earlier one of the same kind for the same label. A removal has <em>successor</em> records instead of hidden ones: they
+ * move or remove nodes that exist before the activation, and the last for a key or label counts. Bans follow their
+ * nodes without a record. A chunk has one kind, so callers should group their records.
  */
 public final class ChunkWriter {
+    public static final int DEFERRED_CHUNK = 0;
+    public static final int HIDDEN_CHUNK = 1;
+    public static final int SUCCESSOR_CHUNK = 2;
+
     /** A replica applies one chunk without interruption, in about half a millisecond. */
     private static final int CHUNK_BYTES = 32 << 10;
 
@@ -23,7 +29,7 @@ public final class ChunkWriter {
     private final ByteWriter chunk = new ByteWriter();
     private final ByteWriter encodedShards = new ByteWriter();
     private final List<byte[]> chunks = new ArrayList<>();
-    private boolean isChunkHidden;
+    private int chunkKind;
     private long selectedLabel;
     private long finishedBytes;
 
@@ -38,12 +44,13 @@ public final class ChunkWriter {
 
     /** Adds a hidden node to a reserved label. A key may occur once in a stage. */
     public void addNode(long label, byte[] key, int offset, int length) {
-        beginRecord(true, label, Keys.checkLength(length), DeltaWriter.NODE).writeRaw(key, offset, length);
+        beginRecord(HIDDEN_CHUNK, label, Keys.checkLength(length), DeltaWriter.NODE)
+                .writeRaw(key, offset, length);
     }
 
     /** Adds the hidden summary of a reserved label whose home is this shard. */
     public void addHiddenSummary(long label, long size, MutableShardSet shards) {
-        writeSummary(true, label, size, 0, shards);
+        writeSummary(HIDDEN_CHUNK, label, size, 0, shards);
     }
 
     /**
@@ -52,12 +59,44 @@ public final class ChunkWriter {
      * must have no cycle.
      */
     public void addLink(long absorbedLabel, long label) {
-        beginRecord(false, label, absorbedLabel, DeltaWriter.LINK);
+        beginRecord(DEFERRED_CHUNK, label, absorbedLabel, DeltaWriter.LINK);
     }
 
     /** Sets the summary at the activation of a label whose home is this shard. It is ignored if label is mapped. */
     public void addSummary(long label, long size, long bannedCount, MutableShardSet shards) {
-        writeSummary(false, label, size, bannedCount, shards);
+        writeSummary(DEFERRED_CHUNK, label, size, bannedCount, shards);
+    }
+
+    /** Gives a node of this shard a reserved label. */
+    public void moveNode(long label, byte[] key, int offset, int length) {
+        beginRecord(SUCCESSOR_CHUNK, label, Keys.checkLength(length), DeltaWriter.NODE)
+                .writeRaw(key, offset, length);
+    }
+
+    /** Removes a node of this shard, with its ban. The record has the form of an unban. */
+    public void removeNode(byte[] key, int offset, int length) {
+        beginRecord(SUCCESSOR_CHUNK, Labels.NONE, 0, DeltaWriter.BAN_HEADER)
+                .writeBoolean(false)
+                .writeBytes(key, offset, Keys.checkLength(length));
+    }
+
+    /**
+     * Sets the summary of a reserved label whose home is this shard, and to which a node of this shard is moved.
+     *
+     * @param shards those on which nodes are moved to label, or to a label that is mapped to it
+     */
+    public void addPartSummary(long label, long size, long bannedCount, MutableShardSet shards) {
+        writeSummary(SUCCESSOR_CHUNK, label, size, bannedCount, shards);
+    }
+
+    /**
+     * Like {@link #addSummary}, but keeps the label's shard set, which must never shrink. It is ignored if label has been
+     * absorbed. A size of 0 ends the label, in a record that has the form of a rotation marker.
+     */
+    public void setTotals(long label, long size, long bannedCount) {
+        beginRecord(DEFERRED_CHUNK, label, size, DeltaWriter.SUMMARY)
+                .writeVarint(size == 0 ? 0 : DeltaBatch.checkBannedCount(bannedCount, size))
+                .writeVarint(0);
     }
 
     /** Returns the bytes that {@link #drainChunks} would return. */
@@ -74,23 +113,23 @@ public final class ChunkWriter {
         return drained;
     }
 
-    private void writeSummary(boolean isHidden, long label, long size, long bannedCount, MutableShardSet shards) {
+    private void writeSummary(int newChunkKind, long label, long size, long bannedCount, MutableShardSet shards) {
         encodedShards.truncate(0);
         shards.encode(encodedShards);
-        beginRecord(isHidden, label, size, DeltaWriter.SUMMARY)
+        beginRecord(newChunkKind, label, size, DeltaWriter.SUMMARY)
                 .writeVarint(DeltaBatch.checkBannedCount(bannedCount, size))
                 .writeBytes(encodedShards.getArray(), 0, encodedShards.getLength());
     }
 
-    private ByteWriter beginRecord(boolean isHidden, long label, long value, int kind) {
-        if (isHidden != isChunkHidden || chunk.getLength() >= chunkBytes) {
+    private ByteWriter beginRecord(int newChunkKind, long label, long value, int kind) {
+        if (newChunkKind != chunkKind || chunk.getLength() >= chunkBytes) {
             finishChunk();
         }
         if (chunk.getLength() == 0) {
-            chunk.writeBoolean(isHidden);
-            isChunkHidden = isHidden;
+            chunk.writeVarint(newChunkKind);
+            chunkKind = newChunkKind;
         }
-        if (label != selectedLabel) {
+        if (label != selectedLabel && label != Labels.NONE) {
             chunk.writeVarint(label << DeltaWriter.KIND_BITS | DeltaWriter.SELECT);
             selectedLabel = label;
         }

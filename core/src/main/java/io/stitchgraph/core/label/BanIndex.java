@@ -5,6 +5,7 @@ import static io.stitchgraph.core.memory.Segments.UINT40_BYTES;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.memory.ImageReader;
@@ -22,7 +23,9 @@ import java.util.List;
 /**
  * The ban history of one shard. A second forest holds only the nodes that were ever banned and follows the same merges.
  * Each of its labels has a list of {@link BanIntervals}, which grows like a member list. So the intervals that a label had
- * at any version are contiguous, and listing its banned members visits no other node. Single-threaded.
+ * at any version are contiguous, and listing its banned members visits no other node. A split ends
+ * the interval of a banned node that it moves, and begins another under the new label. An unbanned node stays under its old
+ * label until its next ban. A node's removal ends its history. Single-threaded.
  */
 final class BanIndex {
     /** Above every position of release 0.3.0, which listed in another order, so that its cursors are refused. */
@@ -34,6 +37,7 @@ final class BanIndex {
      */
     private final ForestRecords records;
 
+    private final Partitioner partitioner;
     private final LabelForest forest;
     private final HistoryStore history;
     private final BanIntervals intervals;
@@ -44,6 +48,7 @@ final class BanIndex {
     private int changeCount;
 
     BanIndex(Partitioner partitioner, Memory memory, Prefetcher prefetcher) {
+        this.partitioner = partitioner;
         this.records = new ForestRecords(memory, /* hasAttachments= */ true);
         this.forest = new LabelForest(partitioner, LabelForest.NO_HOME_SHARD, records, memory, prefetcher);
         this.history = new HistoryStore(memory);
@@ -53,7 +58,7 @@ final class BanIndex {
 
     /** Flips the state of a node, whose label at version is label. */
     void changeBan(byte[] key, int offset, int length, long hash, long label, boolean banned, long version) {
-        long node = forest.findNode(key, offset, length, hash);
+        long node = forest.findNode(key, offset, length, hash, version);
         if (banned == (node != NULL && isBanned(node, version))) {
             throw new IllegalStateException(
                     "a node of label=%d already has banned=%b at version=%d".formatted(label, banned, version));
@@ -62,7 +67,11 @@ final class BanIndex {
         int interval;
         if (banned) {
             int firstInterval = findFirstInterval(forest.findGroup(label));
-            node = node == NULL ? forest.addNode(key, offset, length, hash, label, version) : node;
+            if (node == NULL) {
+                node = forest.addNode(key, offset, length, hash, label, version);
+            } else if (!hasLabel(node, label, version)) {
+                node = forest.addSuccessor(key, offset, length, hash, label, version);
+            }
             interval = intervals.addInterval(node);
             intervals.concatenateLists(firstInterval, interval);
         } else {
@@ -78,6 +87,29 @@ final class BanIndex {
         changeCount++;
     }
 
+    /** Follows the move of a node to label, or its removal if label is NONE. Neither is a ban change. */
+    void moveNode(byte[] key, long label, long version) {
+        long hash = partitioner.hashKey(key);
+        long node = forest.findNode(key, 0, key.length, hash, version);
+        if (node == NULL || hasLabel(node, label, version)) {
+            return;
+        }
+        long newest = records.getAttachment(node);
+        boolean isBanned = isBanned(node, version);
+        if (isBanned) {
+            intervals.endInterval((int) history.getSize(newest), version);
+        }
+        if (label == Labels.NONE) {
+            forest.addSuccessor(key, 0, key.length, hash, label, version);
+        } else if (isBanned) {
+            int firstInterval = findFirstInterval(forest.findGroup(label));
+            long successor = forest.addSuccessor(key, 0, key.length, hash, label, version);
+            int interval = intervals.addInterval(successor);
+            intervals.concatenateLists(firstInterval, interval);
+            records.setAttachment(successor, history.appendEntry(newest, version, interval, 1));
+        }
+    }
+
     void linkLabel(long absorbedLabel, long label, long version) {
         int absorbedInterval = findFirstInterval(forest.findGroup(absorbedLabel));
         if (absorbedInterval != BanIntervals.NONE) {
@@ -88,18 +120,18 @@ final class BanIndex {
     }
 
     boolean isBanned(byte[] key, int offset, int length, long hash, long version) {
-        long node = forest.findNode(key, offset, length, hash);
+        long node = forest.findNode(key, offset, length, hash, version);
         return node != NULL && isBanned(node, version);
     }
 
     BanDecision findLastChanges(byte[] key, long hash, long version) {
-        long node = forest.findNode(key, 0, key.length, hash);
-        long last = node == NULL ? NULL : history.findEntry(records.getAttachment(node), version);
+        long node = forest.findNode(key, 0, key.length, hash, version);
+        long last = node == NULL ? NULL : findChange(records.getAttachment(node), version);
         if (last == NULL) {
             return BanDecision.NONE;
         }
         long lastVersion = history.getVersion(last);
-        long previous = history.findEntry(last, lastVersion - 1);
+        long previous = findChange(last, lastVersion - 1);
         long previousVersion = previous == NULL ? 0 : history.getVersion(previous);
         return history.getBannedCount(last) != 0
                 ? new BanDecision(lastVersion, previousVersion)
@@ -133,7 +165,7 @@ final class BanIndex {
         return new Slice<>(keys, null);
     }
 
-    /** A position is the index of the next change. */
+    /** A position is the index of the next change. The changes of removed nodes count toward limit, but are omitted. */
     Slice<BanChange> listChanges(long version, byte[] position, int limit) {
         long start = position.length == 0 ? 0 : Positions.decodePosition(position);
         if (position.length > 0 && !containsChange(start, version)) {
@@ -141,10 +173,13 @@ final class BanIndex {
         }
         List<BanChange> items = new ArrayList<>();
         int index = (int) start;
-        for (; items.size() < limit && containsChange(index, version); index++) {
-            byte[] key = records.copyKey(Segments.getUint40(changes.getPage(index), changes.getOffset(index)));
+        for (; index - start < limit && containsChange(index, version); index++) {
+            long node = Segments.getUint40(changes.getPage(index), changes.getOffset(index));
             long entry = getEntry(index);
-            items.add(new BanChange(key, history.getBannedCount(entry) != 0, history.getVersion(entry)));
+            if (!forest.getChains().isRemovedBy(node, version)) {
+                items.add(new BanChange(
+                        records.copyKey(node), history.getBannedCount(entry) != 0, history.getVersion(entry)));
+            }
         }
         return new Slice<>(items, containsChange(index, version) ? Positions.encodePosition(index) : null);
     }
@@ -188,7 +223,7 @@ final class BanIndex {
 
     /** Returns whether an arbitrary number is an interval that contains version, of a member of group at version. */
     private boolean isListed(long interval, long group, long version) {
-        if (!intervals.containsInterval(interval)) {
+        if (!intervals.containsInterval(interval) || !intervals.endsAfter((int) interval, version)) {
             return false;
         }
         long node = intervals.getNode((int) interval);
@@ -197,6 +232,23 @@ final class BanIndex {
                 && history.getBannedCount(entry) != 0
                 && history.getSize(entry) == interval
                 && forest.findRoot(node, version) == group;
+    }
+
+    /** Returns the last entry up to version that is no move, in the history that ends with newest, or NULL. */
+    private long findChange(long newest, long version) {
+        long entry = history.findEntry(newest, version);
+        while (entry != NULL && history.getBannedCount(entry) != 0) {
+            long previous = history.findEntry(entry, history.getVersion(entry) - 1);
+            if (previous == NULL || history.getBannedCount(previous) == 0) {
+                break;
+            }
+            entry = previous;
+        }
+        return entry;
+    }
+
+    private boolean hasLabel(long node, long label, long version) {
+        return records.getLabel(forest.findRoot(node, version)) == label;
     }
 
     private boolean isBanned(long node, long version) {

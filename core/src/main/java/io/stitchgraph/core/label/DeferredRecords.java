@@ -47,6 +47,7 @@ final class DeferredRecords {
         setField(findOrAddEntry(absorbedLabel), TARGET_OFFSET, label == absorbedLabel ? Labels.NONE : label);
     }
 
+    /** A size of 0 ends the label. */
     void putSummary(long label, long size, long bannedCount, byte[] array, int shardsOffset, int shardsLength) {
         long summary = summaries.reserveRecord(SHARDS_OFFSET + shardsLength, 0);
         MemorySegment page = summaries.getPage(summary);
@@ -109,7 +110,12 @@ final class DeferredRecords {
     /** Appends the summary of entry to store, if it has one. */
     void appendSummary(long entry, long version, SummaryStore store) {
         long summary = getField(entry, SUMMARY_OFFSET);
-        if (summary != NULL) {
+        if (summary == NULL) {
+            return;
+        }
+        if (summaries.getPage(summary).get(LONG, PagedArena.getOffset(summary)) == 0) {
+            store.endLabel(getLabel(entry), version);
+        } else {
             MemorySegment page = summaries.getPage(summary);
             long offset = PagedArena.getOffset(summary);
             int shardsLength = page.get(Segments.SHORT, offset + SHARDS_LENGTH_OFFSET);

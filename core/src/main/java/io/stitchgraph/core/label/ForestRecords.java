@@ -1,8 +1,10 @@
 package io.stitchgraph.core.label;
 
+import static io.stitchgraph.core.memory.PagedArena.NULL;
 import static io.stitchgraph.core.memory.Segments.LONG;
 
 import io.stitchgraph.core.Keys;
+import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.Segments;
 import io.stitchgraph.platform.Memory;
@@ -13,12 +15,16 @@ import java.lang.foreign.MemorySegment;
  *
  * <pre>
  * 40 bits   pointer (37 bits), GROUP flag, ABSORBED flag, MARKED flag
- * 48 bits   address of the next record in the member list (37 bits), key length (0 in a link record), VOID flag
+ * 48 bits   address of the next record in the member list (37 bits), key length (0 in a link record),
+ *           SUCCESSOR flag, SHADOWED flag
  *           key
  * compact   version, minus the base version of the page
  * compact   label, only in a group record
  * 40 bits   attachment, only if the forest has attachments
+ * 40 bits   predecessor, only with the SUCCESSOR flag
  * </pre>
+ *
+ * <p>A tombstone has the pointer NULL. SHADOWED means that another record may hold the key's state.
  */
 final class ForestRecords {
     static final long ADDRESS_MASK = (1L << PagedArena.ADDRESS_BITS) - 1;
@@ -28,8 +34,10 @@ final class ForestRecords {
 
     private static final int NEXT_OFFSET = Segments.UINT40_BYTES;
     private static final int KEY_OFFSET = 11;
-    private static final int KEY_LENGTH_BITS = 10;
-    private static final int VOID_FLAG = 0x80;
+    private static final int KEY_LENGTH_BITS = 9;
+    private static final int FLAGS_OFFSET = KEY_OFFSET - 1;
+    private static final int SHADOWED_FLAG = 0x80;
+    private static final int SUCCESSOR_FLAG = 0x40;
 
     private final PagedArena arena;
     private final boolean hasAttachments;
@@ -43,19 +51,26 @@ final class ForestRecords {
         return arena;
     }
 
-    /** Appends a record that points to group or, if group is NULL, a group record of label that points to itself. */
-    long appendRecord(byte[] key, int keyOffset, int keyLength, long version, long group, long label) {
-        long record = arena.reserveRecord(KEY_OFFSET + keyLength + 3 * Long.BYTES, version);
+    /**
+     * Appends a record that points to group. If group is NULL, it is a group record of label that points to itself, or a
+     * tombstone if label is NONE.
+     */
+    long appendRecord(
+            byte[] key, int keyOffset, int keyLength, long version, long group, long label, boolean isSuccessor) {
+        int predecessorBytes = isSuccessor ? Segments.UINT40_BYTES : 0;
+        boolean isGroup = group == NULL && label != Labels.NONE;
+        long record = arena.reserveRecord(KEY_OFFSET + keyLength + 3 * Long.BYTES + predecessorBytes, version);
         MemorySegment page = arena.getPage(record);
         long offset = PagedArena.getOffset(record);
-        Segments.setUint40(page, offset, group == PagedArena.NULL ? record | GROUP : group);
-        page.set(LONG, offset + NEXT_OFFSET, (long) keyLength << PagedArena.ADDRESS_BITS);
+        Segments.setUint40(page, offset, isGroup ? record | GROUP : group);
+        long flags = isSuccessor ? (long) SUCCESSOR_FLAG << ((FLAGS_OFFSET - NEXT_OFFSET) * Byte.SIZE) : 0;
+        page.set(LONG, offset + NEXT_OFFSET, (long) keyLength << PagedArena.ADDRESS_BITS | flags);
         Segments.writeBytes(page, offset + KEY_OFFSET, key, keyOffset, keyLength);
         offset = Segments.appendCompact(page, offset + KEY_OFFSET + keyLength, version - arena.getBaseVersion(record));
-        if (group == PagedArena.NULL) {
+        if (isGroup) {
             offset = Segments.appendCompact(page, offset, label);
         }
-        arena.commitRecord(hasAttachments ? offset + Segments.UINT40_BYTES : offset);
+        arena.commitRecord(offset + (hasAttachments ? Segments.UINT40_BYTES : 0) + predecessorBytes);
         return record;
     }
 
@@ -81,18 +96,30 @@ final class ForestRecords {
         page.set(LONG, offset, page.get(LONG, offset) | next);
     }
 
-    /** Returns false for a link record, and for a staged node whose key exists elsewhere. */
-    boolean isNode(long record) {
-        return getKeyLength(record) != 0
-                && (arena.getPage(record).get(Segments.BYTE, PagedArena.getOffset(record) + KEY_OFFSET - 1) & VOID_FLAG)
-                        == 0;
+    boolean isMarked(long record) {
+        return (getHeader(record) & MARKED) != 0;
     }
 
-    /** The record must be hidden. */
-    void markVoid(long record) {
-        MemorySegment page = arena.getPage(record);
-        long offset = PagedArena.getOffset(record) + KEY_OFFSET - 1;
-        page.set(Segments.BYTE, offset, (byte) (page.get(Segments.BYTE, offset) | VOID_FLAG));
+    boolean isTombstone(long record) {
+        return (getHeader(record) & ADDRESS_MASK) == NULL;
+    }
+
+    boolean isSuccessor(long record) {
+        return (getFlags(record) & SUCCESSOR_FLAG) != 0;
+    }
+
+    boolean isShadowed(long record) {
+        return (getFlags(record) & SHADOWED_FLAG) != 0;
+    }
+
+    void markShadowed(long record) {
+        arena.prepareWrite(record + FLAGS_OFFSET, 1)
+                .set(Segments.BYTE, PagedArena.getOffset(record) + FLAGS_OFFSET, (byte)
+                        (getFlags(record) | SHADOWED_FLAG));
+    }
+
+    private int getFlags(long record) {
+        return arena.getPage(record).get(Segments.BYTE, PagedArena.getOffset(record) + FLAGS_OFFSET);
     }
 
     int getKeyLength(long record) {
@@ -139,7 +166,24 @@ final class ForestRecords {
     /** Returns the record that was appended after record, or NULL. */
     long getFollowingRecord(long record) {
         return arena.getFollowingRecord(
-                record, getAttachmentOffset(record) + (hasAttachments ? Segments.UINT40_BYTES : 0));
+                record, getPredecessorOffset(record) + (isSuccessor(record) ? Segments.UINT40_BYTES : 0));
+    }
+
+    /** Returns the previous record of the same key, or NULL. */
+    long getPredecessor(long record) {
+        return isSuccessor(record) ? Segments.getUint40(arena.getPage(record), getPredecessorOffset(record)) : NULL;
+    }
+
+    /** The record must be a successor, and either hidden or just appended. */
+    void setPredecessor(long record, long predecessor) {
+        Segments.setUint40(arena.getPage(record), getPredecessorOffset(record), predecessor);
+        if (predecessor != NULL) {
+            markShadowed(predecessor);
+        }
+    }
+
+    private long getPredecessorOffset(long record) {
+        return getAttachmentOffset(record) + (hasAttachments ? Segments.UINT40_BYTES : 0);
     }
 
     long getAttachment(long record) {
@@ -164,6 +208,6 @@ final class ForestRecords {
     }
 
     private static int getKeyLength(MemorySegment page, long recordOffset) {
-        return (int) (page.get(LONG, recordOffset + KEY_OFFSET - Long.BYTES) << 1 >>> (Long.SIZE - KEY_LENGTH_BITS));
+        return (int) (page.get(LONG, recordOffset + KEY_OFFSET - Long.BYTES) << 2 >>> (Long.SIZE - KEY_LENGTH_BITS));
     }
 }

@@ -5,7 +5,6 @@ import static io.stitchgraph.core.label.ForestRecords.ADDRESS_MASK;
 import static io.stitchgraph.core.label.ForestRecords.GROUP;
 import static io.stitchgraph.core.memory.PagedArena.NULL;
 
-import io.stitchgraph.core.Keys;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.memory.HashIndex;
@@ -40,7 +39,8 @@ import java.util.List;
  *
  * <p>A record of {@link PagedArena#HIDDEN_VERSION} exists at no version until it is activated. Its label must have only
  * such records. If its key is also added with a real version, before or after it, it is <em>void</em>: it stays in its
- * member list, but is no node.
+ * member list, but is no node. Neither is a record at the versions at which it has a successor ({@link KeyChains}). So a
+ * split rewrites no link, and costs nothing for the nodes that keep their label.
  *
  * <p>The steps of prefetching only add to the {@link Prefetcher}. The caller runs one step for a whole batch, and loads
  * the lines before the next step.
@@ -49,47 +49,75 @@ final class LabelForest {
     /** The value of homeShard for a forest that lacks some of its shard's labels. */
     static final int NO_HOME_SHARD = -1;
 
+    private static final byte[] NO_KEY = {};
     private static final int SWEPT_TABLES_PER_STEP = 32;
     private static final int MERGED_TABLES_PER_STEP = 8;
 
-    private final Partitioner partitioner;
     private final int homeShard;
     private final ForestRecords records;
     private final Prefetcher prefetcher;
+    private final KeyChains chains;
     private final HashIndex nodesByKey;
     private final HashIndex groupsByLabel;
 
     /** The group records of the labels of homeShard, by sequence number. It takes half the memory of a hash index. */
     private final PagedArray homeGroups;
 
-    private final byte[] keyBuffer = new byte[Keys.MAX_LENGTH];
     private int homeGroupCount;
     private long nodeCount;
     private long newestVersion;
     private long newestVisibleVersion;
+
+    /** What the activation of the hidden records adds to nodeCount. */
     private long hiddenNodeCount;
+
+    /** Whether the hidden records are successors, or else new nodes. A stage has one kind. */
+    private boolean hasHiddenSuccessors;
 
     /** The tables of each hash index that have no entry of the hidden records that are being dropped. */
     private int sweptTableCount;
 
     LabelForest(Partitioner partitioner, int homeShard, ForestRecords records, Memory memory, Prefetcher prefetcher) {
         this.prefetcher = prefetcher;
-        this.partitioner = partitioner;
         this.homeShard = homeShard;
         this.records = records;
-        this.nodesByKey = new HashIndex(memory, prefetcher, records.getArena(), this::hashKey);
+        this.chains = new KeyChains(partitioner, records, memory, prefetcher);
+        this.nodesByKey = chains.getHashIndex();
         this.groupsByLabel =
                 new HashIndex(memory, prefetcher, records.getArena(), group -> hashLabel(records.getLabel(group)));
         this.homeGroups = new PagedArray(memory, Segments.UINT40_BYTES);
     }
 
-    /** Returns the node record of a key, of any version, or NULL. */
-    long findNode(byte[] key, int offset, int length, long hash) {
-        long node = nodesByKey.findFirstCandidate(hash);
-        while (node != NULL && !records.hasKey(node, key, offset, length)) {
-            node = nodesByKey.findNextCandidate();
+    /** Returns the record of a key at version, or NULL if the node is absent. */
+    long findNode(byte[] key, int offset, int length, long hash, long version) {
+        return selectNode(chains.findNewest(key, offset, length, hash), version);
+    }
+
+    /** Like {@link #findNode}, given the key's newest record or NULL. */
+    long selectNode(long newest, long version) {
+        long record = newest;
+        while (record != NULL && !existsAt(record, version)) {
+            record = records.getPredecessor(record);
         }
-        return node;
+        return isPresent(record) ? record : NULL;
+    }
+
+    /** Returns the version since which the node of a record has existed without interruption. */
+    long findFirstVersion(long node) {
+        long firstVersion = records.getVersion(node);
+        long previous = selectNode(node, firstVersion - 1);
+        while (previous != NULL) {
+            firstVersion = records.getVersion(previous);
+            previous = selectNode(previous, firstVersion - 1);
+        }
+        return firstVersion;
+    }
+
+    /** Returns whether a record that exists at version is that of its node at version. */
+    boolean isNode(long record, long version) {
+        return records.getKeyLength(record) != 0
+                && !records.isTombstone(record)
+                && (!records.isShadowed(record) || selectNode(chains.findNewest(record), version) == record);
     }
 
     /** Returns the group record of label, of any version, or NULL. */
@@ -124,26 +152,88 @@ final class LabelForest {
         return current;
     }
 
-    /** Adds an absent key to a live label, and returns its node record. */
+    /** Adds an absent key to a live label, or any key to a reserved one, and returns its node record. */
     long addNode(byte[] key, int offset, int length, long hash, long label, long version) {
-        long existing = findNode(key, offset, length, hash);
+        long newest = chains.findNewest(key, offset, length, hash);
         boolean isHidden = version == PagedArena.HIDDEN_VERSION;
-        if (existing != NULL && records.getArena().isHidden(existing) == isHidden) {
-            throw new IllegalStateException("a node of label=%d exists before version=%d".formatted(label, version));
+        if (isHidden) {
+            hasHiddenSuccessors = false;
         }
-        long node = appendMember(key, offset, length, label, version, NULL);
-        if (existing == NULL) {
-            nodesByKey.insertEntry(hash, node);
-            hiddenNodeCount += isHidden ? 1 : 0;
-        } else if (isHidden) {
-            records.markVoid(node);
-        } else {
-            records.markVoid(existing);
-            nodesByKey.replaceCandidate(node);
-            hiddenNodeCount--;
+        if (newest != NULL) {
+            return isHidden
+                    ? stageKnownKey(key, offset, length, hash, label, newest)
+                    : addKnownKey(key, offset, length, hash, label, version, newest);
         }
+        long node = appendMember(key, offset, length, label, version, NULL, /* isSuccessor= */ false);
+        nodesByKey.insertEntry(hash, node);
+        hiddenNodeCount += isHidden ? 1 : 0;
         nodeCount += isHidden ? 0 : 1;
         return node;
+    }
+
+    /**
+     * Moves a node to label, or removes it if label is NONE, and returns the new record. A hidden successor may precede
+     * the creation of its node.
+     */
+    long addSuccessor(byte[] key, int offset, int length, long hash, long label, long version) {
+        long newest = chains.findNewest(key, offset, length, hash);
+        recordVersion(version);
+        long record = label == Labels.NONE
+                ? records.appendRecord(key, offset, length, version, NULL, label, /* isSuccessor= */ true)
+                : appendMember(key, offset, length, label, version, NULL, /* isSuccessor= */ true);
+        records.setPredecessor(record, newest);
+        chains.setNewest(hash, newest, record);
+        int countChange = (isPresent(record) ? 1 : 0) - (isPresent(newest) ? 1 : 0);
+        if (version == PagedArena.HIDDEN_VERSION) {
+            hasHiddenSuccessors = true;
+            hiddenNodeCount += countChange;
+        } else {
+            nodeCount += countChange;
+        }
+        return record;
+    }
+
+    private long stageKnownKey(byte[] key, int offset, int length, long hash, long label, long newest) {
+        if (records.getArena().isHidden(newest)) {
+            throw new IllegalStateException("a node of label=%d is staged twice".formatted(label));
+        }
+        // Only a removal changes this, so it does not depend on which deltas precede the chunk.
+        boolean isSuccessor = records.isSuccessor(newest);
+        long node = appendMember(key, offset, length, label, PagedArena.HIDDEN_VERSION, NULL, isSuccessor);
+        if (isSuccessor) {
+            records.setPredecessor(node, isPresent(newest) ? NULL : newest);
+        }
+        if (isPresent(newest)) {
+            records.markShadowed(node);
+        } else {
+            chains.setNewest(hash, newest, node);
+            hiddenNodeCount++;
+        }
+        return node;
+    }
+
+    private long addKnownKey(byte[] key, int offset, int length, long hash, long label, long version, long newest) {
+        long visible = chains.skipHidden(newest);
+        if (isPresent(visible)) {
+            throw new IllegalStateException("a node of label=%d exists before version=%d".formatted(label, version));
+        }
+        long node = appendMember(key, offset, length, label, version, NULL, visible != NULL);
+        if (visible != NULL) {
+            records.setPredecessor(node, visible);
+        }
+        if (newest != visible && hasHiddenSuccessors) {
+            records.setPredecessor(chains.findOldestHidden(newest), node);
+        } else {
+            records.markShadowed(newest);
+            chains.setNewest(hash, newest, node);
+        }
+        hiddenNodeCount -= newest != visible ? 1 : 0;
+        nodeCount++;
+        return node;
+    }
+
+    private boolean isPresent(long record) {
+        return record != NULL && !records.isTombstone(record);
     }
 
     /** Lets the next labelCount labels of the home shard get their first members in any order, or never. */
@@ -184,11 +274,15 @@ final class LabelForest {
             }
             for (HashIndex index : List.of(nodesByKey, groupsByLabel)) {
                 if (sweptTableCount < index.getTableCount()) {
-                    index.removeHiddenEntries(sweptTableCount);
+                    index.replaceEntries(sweptTableCount, index == nodesByKey ? chains::skipHidden : this::omitHidden);
                 }
             }
         }
         return false;
+    }
+
+    private long omitHidden(long record) {
+        return records.getArena().isHidden(record) ? NULL : record;
     }
 
     /** Frees some of the tables that the hidden records have added. Returns false if none was left. */
@@ -209,34 +303,28 @@ final class LabelForest {
         if (absorbedLabel == label) {
             throw new IllegalStateException("label=%d absorbs itself at version=%d".formatted(label, version));
         }
-        long link = appendMember(keyBuffer, 0, 0, label, version, absorbedGroup);
+        long link = appendMember(NO_KEY, 0, 0, label, version, absorbedGroup, /* isSuccessor= */ false);
         records.setNext(link, absorbedGroup);
         records.updateHeader(absorbedGroup, link | ABSORBED);
         return true;
     }
 
     /**
-     * Returns the first node record at or after record in the member list at version, or NULL. It skips void records,
-     * and no more link records than the forest is deep.
+     * Returns the first record with a key at or after record in the member list at version, or NULL. It skips no more
+     * link records than the forest is deep.
      */
     long skipLinks(long record, long version) {
         for (long current = record; current != NULL && existsAt(current, version); current = records.getNext(current)) {
-            if (records.isNode(current)) {
+            if (records.getKeyLength(current) != 0) {
                 return current;
             }
         }
         return NULL;
     }
 
-    /** Returns whether an arbitrary address is a node record that is a member of group at version. */
-    boolean isMember(long address, long group, long version) {
-        if (!records.isKeyReadable(address)) {
-            return false;
-        }
-        int length = records.readKey(address, keyBuffer);
-        return findNode(keyBuffer, 0, length, partitioner.hashKey(keyBuffer, 0, length)) == address
-                && existsAt(address, version)
-                && findRoot(address, version) == group;
+    /** Returns whether an arbitrary address is a record of a key's chain in the member list of group at version. */
+    boolean isInMemberList(long address, long group, long version) {
+        return chains.containsRecord(address) && existsAt(address, version) && findRoot(address, version) == group;
     }
 
     /** Prefetches for {@link #addNode}, and is the first step for {@link #findNode}. Overwrites scratch. */
@@ -307,6 +395,10 @@ final class LabelForest {
         }
     }
 
+    KeyChains getChains() {
+        return chains;
+    }
+
     ForestRecords getRecords() {
         return records;
     }
@@ -365,12 +457,12 @@ final class LabelForest {
     }
 
     /** Appends a record to the list of label. The list then ends with that record, or with absorbedGroup's list. */
-    private long appendMember(byte[] key, int offset, int length, long label, long version, long absorbedGroup) {
+    private long appendMember(
+            byte[] key, int offset, int length, long label, long version, long absorbedGroup, boolean isSuccessor) {
         long absorbedTail = absorbedGroup == NULL ? NULL : getTail(absorbedGroup);
-        newestVersion = Math.max(newestVersion, version);
-        newestVisibleVersion = version == PagedArena.HIDDEN_VERSION ? newestVisibleVersion : version;
+        recordVersion(version);
         long group = findGroup(label);
-        long record = records.appendRecord(key, offset, length, version, group, label);
+        long record = records.appendRecord(key, offset, length, version, group, label, isSuccessor);
         if (group == NULL) {
             group = record;
             registerGroup(label, group);
@@ -379,6 +471,11 @@ final class LabelForest {
         }
         records.updateHeader(group, absorbedTail == NULL ? record : absorbedTail);
         return record;
+    }
+
+    private void recordVersion(long version) {
+        newestVersion = Math.max(newestVersion, version);
+        newestVisibleVersion = version == PagedArena.HIDDEN_VERSION ? newestVisibleVersion : version;
     }
 
     private long getTail(long group) {
@@ -402,10 +499,6 @@ final class LabelForest {
         int index = Labels.getHomeIndex(label);
         long offset = homeGroups.getOffset(index);
         Segments.setUint40(homeGroups.prepareWrite(index, offset, Segments.UINT40_BYTES), offset, group);
-    }
-
-    private long hashKey(long node) {
-        return partitioner.hashKey(keyBuffer, 0, records.readKey(node, keyBuffer));
     }
 
     private static long hashLabel(long label) {

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * caller must not read at a version whose deltas it has yet to apply.
  */
 public final class LabelIndex {
-    /** Every image of version 1, whose holes are only pages of the largest size, is also one of version 2. */
-    public static final int IMAGE_FORMAT_VERSION = 2;
+    /** Every earlier image is also one of this version. Version 2 added holes of any size, and 3 successors. */
+    public static final int IMAGE_FORMAT_VERSION = 3;
 
     private static final int BATCH_SIZE = DeltaBatch.CAPACITY;
 
@@ -47,6 +47,7 @@ public final class LabelIndex {
     private final LabelForest forest;
     private final SummaryStore summaries;
     private final BanIndex bans;
+    private final StagedSplit split;
     private final LabelStage stage;
     private final DeltaBatch deltaBatch;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -66,11 +67,13 @@ public final class LabelIndex {
         this.summaries = new SummaryStore(partitioner.getShardCount(), heavyThreshold, memory, prefetcher);
         this.bans = new BanIndex(partitioner, memory, prefetcher);
         this.deltaBatch = new DeltaBatch(partitioner.getShardCount());
+        this.split = new StagedSplit(partitioner, shardId, forest, summaries, bans, prefetcher);
         this.stage = new LabelStage(
                 this,
                 forest,
                 summaries,
                 bans,
+                split,
                 () -> new DeferredRecords(memory, prefetcher),
                 partitioner.getShardCount());
     }
@@ -137,8 +140,8 @@ public final class LabelIndex {
     }
 
     /**
-     * Returns the summary of a label whose home is this shard, or null if the label did not exist at version. An
-     * absorbed label keeps its last summary. For a heavy component the result may be a reference.
+     * Returns the summary of a label whose home is this shard, or null if the label did not exist at version, or a
+     * removal had ended it. An absorbed label keeps its last summary. For a heavy component the result may be a reference.
      */
     public @Nullable StoredSummary findSummary(long label, long version) {
         if (Labels.getHomeShard(label) != shardId) {
@@ -149,7 +152,7 @@ public final class LabelIndex {
 
     /**
      * Returns at most limit of this shard's members of label at version, in time proportional to limit. A label that
-     * is not live at version has no members.
+     * is not live at version has no members. After a split a slice may be short or empty, and yet have a nextPosition.
      *
      * @param position empty, or a nextPosition from any replica for the same label, version and bannedOnly
      * @throws CorruptDataException if position is neither
@@ -161,12 +164,18 @@ public final class LabelIndex {
                 : MemberLister.listMembers(forest, label, version, position, limit);
     }
 
+    /** Returns the first version of a node that exists at version, since it was last absent. */
+    public long findFirstVersion(byte[] key, long version) {
+        return forest.findFirstVersion(forest.findNode(key, 0, key.length, partitioner.hashKey(key), version));
+    }
+
     /** Returns the label that has the members of label at version, or NONE if label has had none on this shard. */
     public long findLiveLabel(long label, long version) {
         return forest.findLiveLabel(label, version);
     }
 
-    /** Returns at most limit of this shard's ban changes up to version, oldest first. Pages like listMembers. */
+    /** Returns at most limit of this shard's ban changes up to version, oldest first, without those of a node before its
+     * removal. Pages like listMembers. */
     public Slice<BanChange> listBanChanges(long version, byte[] position, int limit) {
         checkLimit(limit);
         return bans.listChanges(version, position, limit);
@@ -189,9 +198,9 @@ public final class LabelIndex {
                 position.length == 0 ? arena.getFirstRecord() : arena.findAddress(Positions.decodePosition(position));
         List<LabeledNode> items = new ArrayList<>();
         for (int count = 0; count < limit && address != NULL && forest.existsAt(address, version); count++) {
-            if (records.isNode(address)) {
+            if (forest.isNode(address, version)) {
                 byte[] key = records.copyKey(address);
-                boolean banned = (records.getHeader(address) & ForestRecords.MARKED) != 0
+                boolean banned = records.isMarked(address)
                         && bans.isBanned(key, 0, key.length, partitioner.hashKey(key), version);
                 items.add(new LabeledNode(key, records.getLabel(forest.findRoot(address, version)), banned));
             }
@@ -285,9 +294,12 @@ public final class LabelIndex {
         }
         for (int index = 0; index < count; index++) {
             int keyIndex = start + index;
-            long node =
-                    forest.findNode(keys, batch.getKeyOffset(keyIndex), batch.getKeyLength(keyIndex), keyHashes[index]);
-            nodes[index] = node != NULL && forest.existsAt(node, batch.getVersion(keyIndex)) ? node : NULL;
+            nodes[index] = forest.findNode(
+                    keys,
+                    batch.getKeyOffset(keyIndex),
+                    batch.getKeyLength(keyIndex),
+                    keyHashes[index],
+                    batch.getVersion(keyIndex));
         }
         forest.prefetchPaths(nodes, count, addressScratch);
         for (int index = 0; index < count; index++) {
@@ -301,7 +313,7 @@ public final class LabelIndex {
             return;
         }
         long version = batch.getVersion(index);
-        boolean banned = (records.getHeader(node) & ForestRecords.MARKED) != 0
+        boolean banned = records.isMarked(node)
                 && bans.isBanned(
                         batch.getKeyArray(), batch.getKeyOffset(index), batch.getKeyLength(index), hash, version);
         batch.setResult(index, records.getLabel(forest.findRoot(node, version)), banned);
@@ -393,12 +405,14 @@ public final class LabelIndex {
     private void applyBanChange(byte[] array, int index, long hash) {
         int offset = deltaBatch.offsets[index];
         int length = deltaBatch.lengths[index];
-        long node = forest.findNode(array, offset, length, hash);
+        long newest = forest.getChains().findNewest(array, offset, length, hash);
+        long node = forest.selectNode(newest, appliedVersion);
         if (node == NULL) {
             throw new IllegalStateException(
                     "a ban change names an absent node on shardId=%d at version=%d".formatted(shardId, appliedVersion));
         }
         records.updateHeader(node, records.getHeader(node) | ForestRecords.MARKED);
+        split.markHiddenSuccessors(newest);
         long label = records.getLabel(forest.findRoot(node, appliedVersion));
         bans.changeBan(array, offset, length, hash, label, deltaBatch.bannedCounts[index] != 0, appliedVersion);
     }

@@ -3,6 +3,7 @@ package io.stitchgraph.core.label;
 import static io.stitchgraph.core.memory.PagedArena.NULL;
 
 import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.delta.ChunkWriter;
 import io.stitchgraph.core.delta.DeltaBatch;
 import io.stitchgraph.core.delta.DeltaWriter;
 import io.stitchgraph.core.delta.StageDelta;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * index's thread uses it.
  *
  * <p>Hidden records enter the forest and the summaries at once, in pages that no read sees. The activation gives those
- * pages its version, and then applies the deferred records. Every staged node gets a record, void or not, so the result
+ * pages its version, applies the deferred records, and moves the bans of a split ({@link StagedSplit}). Every staged node gets a record, void or not, so the result
  * does not depend on how the chunks were interleaved with the deltas. Each method does a bounded amount of work.
  */
 public final class LabelStage {
@@ -37,6 +38,7 @@ public final class LabelStage {
     private final LabelForest forest;
     private final SummaryStore summaries;
     private final BanIndex bans;
+    private final StagedSplit split;
     private final Supplier<DeferredRecords> deferredFactory;
     private final DeltaBatch batch;
     private final long[] batchEntries = new long[DeltaBatch.CAPACITY];
@@ -47,6 +49,7 @@ public final class LabelStage {
     private @Nullable DeferredRecords deferred;
     private long stageId = NO_STAGE;
     private int chunkCount;
+    private boolean hasHiddenChunks;
     private boolean isActivating;
     private long nextDeferredEntry;
 
@@ -58,12 +61,14 @@ public final class LabelStage {
             LabelForest forest,
             SummaryStore summaries,
             BanIndex bans,
+            StagedSplit split,
             Supplier<DeferredRecords> deferredFactory,
             int shardCount) {
         this.index = index;
         this.forest = forest;
         this.summaries = summaries;
         this.bans = bans;
+        this.split = split;
         this.deferredFactory = deferredFactory;
         batch = new DeltaBatch(shardCount);
     }
@@ -99,10 +104,13 @@ public final class LabelStage {
         }
         finishCleanup();
         var records = new ByteReader(chunk);
-        if (records.readBoolean()) {
-            index.applyRecords(PagedArena.HIDDEN_VERSION, records);
-        } else {
-            addDeferredRecords(records);
+        switch (records.readVarintBelow(ChunkWriter.SUCCESSOR_CHUNK + 1)) {
+            case ChunkWriter.DEFERRED_CHUNK -> addDeferredRecords(records);
+            case ChunkWriter.HIDDEN_CHUNK -> {
+                hasHiddenChunks = true;
+                index.applyRecords(PagedArena.HIDDEN_VERSION, records);
+            }
+            default -> split.addChunk(records);
         }
         chunkCount++;
     }
@@ -121,6 +129,7 @@ public final class LabelStage {
             finishCleanup();
             forest.activateHiddenRecords(version);
             summaries.activateHiddenSummaries(version);
+            split.activate(version);
             nextDeferredEntry = deferred == null ? NULL : deferred.getFirstEntry();
         }
         for (int count = 0;
@@ -128,7 +137,7 @@ public final class LabelStage {
                 count++) {
             applyDeferredBatch(deferred, version);
         }
-        return nextDeferredEntry == NULL;
+        return nextDeferredEntry == NULL && split.moveBans(version);
     }
 
     void applyDelta(long version, StageDelta delta) {
@@ -177,7 +186,7 @@ public final class LabelStage {
     }
 
     private void dropStage() {
-        if (chunkCount > 0) {
+        if (hasHiddenChunks || split.hasHiddenRecords()) {
             forest.clearHomeLabels(reservation.firstSequence(), reservation.labelCount());
             summaries.dropHiddenSummaries(reservation.firstSequence(), reservation.labelCount());
             needsCleanup = true;
@@ -189,6 +198,8 @@ public final class LabelStage {
         stageId = NO_STAGE;
         chunkCount = 0;
         deferred = null;
+        hasHiddenChunks = false;
+        split.clear();
         isActivating = false;
     }
 
@@ -210,6 +221,8 @@ public final class LabelStage {
                                 records.getArray(),
                                 batch.offsets[record],
                                 batch.lengths[record]);
+                    case DeltaBatch.ROTATION_MARKER ->
+                        deferred.putSummary(batch.labels[record], 0, 0, records.getArray(), 0, 0);
                     default -> throw new CorruptDataException("a deferred record has kind=" + batch.kinds[record]);
                 }
             }
@@ -233,10 +246,12 @@ public final class LabelStage {
 
     private void applyDeferredEntry(DeferredRecords records, long entry, long target, long version) {
         long label = records.getLabel(entry);
-
+        long liveLabel = forest.findLiveLabel(label, version);
         if (target == Labels.NONE) {
-            records.appendSummary(entry, version, summaries);
-        } else if (forest.findLiveLabel(label, version) == label) {
+            if (liveLabel == label || liveLabel == Labels.NONE) {
+                records.appendSummary(entry, version, summaries);
+            }
+        } else if (liveLabel == label) {
             forest.linkLabel(label, target, version);
             bans.linkLabel(label, target, version);
         }

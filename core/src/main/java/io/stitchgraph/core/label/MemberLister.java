@@ -10,9 +10,12 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import java.util.List;
 
-/** Pages through the member lists of a forest. A position is that of the next node record in its arena. */
+/** Pages through the member lists of a forest. A position is that of the next record with a key in its arena. */
 final class MemberLister {
     private static final int INITIAL_CAPACITY = 512;
+
+    /** A call ends early after this many records of former members, so that its time is bounded. */
+    private static final int MAX_SKIPPED_RECORDS = 4096;
 
     private MemberLister() {}
 
@@ -23,7 +26,7 @@ final class MemberLister {
         long node;
         if (position.length > 0) {
             node = records.getArena().findAddress(Positions.decodePosition(position));
-            if (node == NULL || !forest.isMember(node, group, version)) {
+            if (node == NULL || !forest.isInMemberList(node, group, version)) {
                 throw new CorruptDataException(
                         "position=%d is not a member of label=%d at version=%d".formatted(node, label, version));
             }
@@ -34,9 +37,17 @@ final class MemberLister {
         var writer = new ByteWriter(INITIAL_CAPACITY);
         byte[] key = new byte[Keys.MAX_LENGTH];
         int keyCount = 0;
-        for (; keyCount < limit && node != NULL; keyCount++) {
-            writer.writeBytes(key, 0, records.readKey(node, key));
-            node = forest.skipLinks(records.getNext(node), version);
+        for (int skippedCount = 0; node != NULL; node = forest.skipLinks(records.getNext(node), version)) {
+            if (forest.isNode(node, version)) {
+                if (keyCount == limit) {
+                    break;
+                }
+                writer.writeBytes(key, 0, records.readKey(node, key));
+                keyCount++;
+            } else if (++skippedCount > MAX_SKIPPED_RECORDS
+                    && forest.getChains().containsRecord(node)) {
+                break;
+            }
         }
         var keys = new EncodedList<>(List.of(EncodedList.Chunk.wrap(writer, keyCount)), ByteReader::readBytes);
         return new Slice<>(

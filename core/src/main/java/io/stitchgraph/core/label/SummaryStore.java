@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An array element holds the newest history entry and the newest shard set. An encoded set of up to 5 bytes is
  * stored in the element. A longer one is in a buffer that is overwritten in place, and replaced when it is too small.
  *
- * <p>An entry of size 0 is a marker: the totals are in a delta history, and the banned count says in which.
+ * <p>An entry of size 0 is a marker: the banned count says which delta history has the totals, or that the label has ended.
  */
 final class SummaryStore {
     private static final int SHARDS_OFFSET = UINT40_BYTES;
@@ -43,6 +43,11 @@ final class SummaryStore {
 
     /** The totals are on this shard, in the marker's period. */
     private static final long ON_HOME_SHARD = 1;
+
+    /** A removal has left the label without a member. */
+    private static final long ENDED = 2;
+
+    private static final byte[] NO_SHARDS = {};
 
     private final SummaryRotation rotation;
     private final int heavyThreshold;
@@ -105,6 +110,10 @@ final class SummaryStore {
         appendSummary(label, version, MARKER_SIZE, ROTATED, array, shardsOffset, shardsLength);
     }
 
+    void endLabel(long label, long version) {
+        appendSummary(label, version, MARKER_SIZE, ENDED, NO_SHARDS, 0, 0);
+    }
+
     /** Lets the next count labels get their first summaries in any order, or never. Those may be hidden. */
     void reserveLabels(int count) {
         labelCount += count;
@@ -133,6 +142,9 @@ final class SummaryStore {
         long size = history.getSize(entry);
         if (size != MARKER_SIZE) {
             return new Summary(size, history.getBannedCount(entry), shards);
+        }
+        if (history.getBannedCount(entry) == ENDED) {
+            return null;
         }
         if (history.getBannedCount(entry) == ROTATED) {
             return new SummaryReference(rotation.getShard(label, version), version, shards);

@@ -105,7 +105,8 @@ public final class HashIndex {
     /** Replaces the last candidate of the current lookup by address, whose record has the same hash. */
     public void replaceCandidate(long address) {
         long offset = getAddressOffset(probeOffset, probeSlot);
-        Segments.setUint40(probePage, offset, (Segments.getUint40(probePage, offset) & ~ADDRESS_MASK) | address);
+        MemorySegment page = tables.prepareWrite(findTable(probeHash), probeOffset, BUCKET_BYTES);
+        Segments.setUint40(page, offset, (Segments.getUint40(page, offset) & ~ADDRESS_MASK) | address);
     }
 
     /** An insertion only ever moves an entry to a table that is added later. */
@@ -113,27 +114,28 @@ public final class HashIndex {
         return tableCount;
     }
 
-    /** Removes the entries of hidden records from one table. */
-    public void removeHiddenEntries(int table) {
+    /** Replaces each address in one table by the result of replacer: a record with the same hash, or NULL to remove it. */
+    public void replaceEntries(int table, LongUnaryOperator replacer) {
         int entryCount = entryCounts[table];
         int hintedCount = removeEntries(table);
         int firstUnhinted = SPLIT_ENTRY_COUNT - (entryCount - hintedCount);
         for (int index = 0; index < hintedCount; index++) {
-            if (!records.isHidden(splitEntries[index] & ADDRESS_MASK)) {
-                reinsertEntry(table, splitEntries[index]);
-            }
+            restoreEntry(table, splitEntries[index], replacer);
         }
         for (int index = firstUnhinted; index < SPLIT_ENTRY_COUNT; index++) {
-            long entry = splitEntries[index];
-            long address = entry & ADDRESS_MASK;
-            if (!records.isHidden(address)) {
-                boolean isInHomeBucket = (entry & HINT_MASK) != 0;
-                reinsertEntry(
-                        table,
-                        isInHomeBucket
-                                ? entry
-                                : createEntry(recordHasher.applyAsLong(address), address, depths[table]));
-            }
+            restoreEntry(table, splitEntries[index], replacer);
+        }
+    }
+
+    private void restoreEntry(int table, long entry, LongUnaryOperator replacer) {
+        long address = replacer.applyAsLong(entry & ADDRESS_MASK);
+        if (address != PagedArena.NULL) {
+            boolean isInHomeBucket = (entry & HINT_MASK) != 0;
+            reinsertEntry(
+                    table,
+                    isInHomeBucket
+                            ? (entry & ~ADDRESS_MASK) | address
+                            : createEntry(recordHasher.applyAsLong(address), address, depths[table]));
         }
     }
 

@@ -47,12 +47,14 @@ final class ChangeResolver {
         graph.mergePairs(batch.endpointCount);
     }
 
-    /** Returns the current totals of reported, or null if it has been absorbed or is heavy. */
+    /** Returns the current totals of reported, or null if it has been absorbed or has reached the heavy threshold. */
     @Nullable
     HeavyUpdate resolveLightComponent(HeavyUpdate reported) {
         long label = reported.label();
-        if (state.heavyComponents.containsKey(label)) {
-            return null;
+        HeavyComponent heavy = state.heavyComponents.get(label);
+        if (heavy != null) {
+            HeavyUpdate totals = heavy.decodeTotals();
+            return totals.size() < state.heavyThreshold ? totals : null;
         }
         long entry = window.findLabel(label, Window.hashLabel(label));
         if (entry == Window.NO_ENTRY) {

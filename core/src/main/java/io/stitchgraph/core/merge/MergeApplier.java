@@ -76,6 +76,7 @@ final class MergeApplier {
         long label = batch.labels[root] == Labels.NONE ? createLabel(batch, root) : batch.labels[root];
         mergedShards.clear();
         int previousShardCount = 0;
+        boolean wasHeavy = false;
         boolean wasRotated = false;
         long size = 0;
         long bannedCount = 0;
@@ -85,16 +86,17 @@ final class MergeApplier {
                 mergedShards.addShard(createNode(batch, deltas, vertex, label));
                 size++;
             } else {
-                HeavyComponent rotated = removeComponent(batch, vertex);
+                HeavyComponent heavy = removeComponent(batch, vertex);
                 size += batch.sizes[vertex];
                 bannedCount += batch.bannedCounts[vertex];
                 mergedShards.addEncoded(batch.bytes.getArray(), batch.offsets[vertex]);
                 if (vertex == root) {
                     previousShardCount = mergedShards.countMembers();
-                    wasRotated = rotated != null;
+                    wasHeavy = heavy != null;
+                    wasRotated = heavy != null && heavy.isRotated();
                 } else {
-                    if (rotated != null) {
-                        heavySummaries.endRotation(deltas, rotated);
+                    if (heavy != null && heavy.isRotated()) {
+                        heavySummaries.endRotation(deltas, heavy);
                     }
                     absorbComponent(batch, deltas, vertex, label);
                 }
@@ -111,14 +113,14 @@ final class MergeApplier {
         int shardsOffset = labelBodies.getLength();
         mergedShards.encode(labelBodies);
         boolean hasNewShards = mergedShards.countMembers() != previousShardCount;
-        boolean isHeavy = size >= state.heavyThreshold;
-        if (!isHeavy || !rotatesSummaries) {
+        boolean isRotated = size >= state.heavyThreshold && rotatesSummaries;
+        if (!isRotated) {
             int shardsLength = hasNewShards ? labelBodies.getLength() - shardsOffset : 0;
             deltas.writeSummary(label, size, bannedCount, labelBodies.getArray(), shardsOffset, shardsLength);
         }
-        if (isHeavy) {
+        if (size >= state.heavyThreshold || wasHeavy) {
             byte[] summary = addHeavyComponent(label, bodyOffset);
-            if (rotatesSummaries) {
+            if (isRotated) {
                 heavySummaries.writeChange(deltas, label, summary, hasNewShards || !wasRotated);
             }
             heavyUpdates.add(new HeavyUpdate(label, size, bannedCount));
@@ -157,14 +159,14 @@ final class MergeApplier {
 
     /**
      * Removes the state that a component had before this version, except its entry in the window. Returns the component if
-     * its summaries were rotated.
+     * it was heavy.
      */
     private @Nullable HeavyComponent removeComponent(ChangeBatch batch, int vertex) {
         long label = batch.labels[vertex];
-        HeavyComponent heavy = batch.sizes[vertex] >= state.heavyThreshold ? state.heavyComponents.remove(label) : null;
+        HeavyComponent heavy = state.heavyComponents.remove(label);
         state.largestComponents.removeComponent(label, batch.sizes[vertex]);
         state.componentCount--;
-        return heavy != null && heavy.isRotated() ? heavy : null;
+        return heavy;
     }
 
     /** Takes the summary from the last of labelBodies, and returns it. */

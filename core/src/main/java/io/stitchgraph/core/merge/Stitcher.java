@@ -2,12 +2,13 @@ package io.stitchgraph.core.merge;
 
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
-import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.Memory;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
  *
  * <p>It does not hold the graph. It keeps every key and label that changed after the window floor, and every heavy
  * component. Reported facts that were read at or after the floor are thus either overridden here or still true.
+ *
+ * <p>A label that was heavy stays so while it lives, even if a removal shrinks it below the threshold. Gateways report
+ * such a label without a summary, and may not have heard of the removal.
  *
  * <p>When components merge, the label of the one that was largest before the version survives, the smallest label in a
  * tie. A component of only new nodes gets a new label, whose home is the shard of its first node.
@@ -121,9 +125,14 @@ public final class Stitcher {
         state.window.startGeneration(version);
         state.nodeCount += changes.nodeCountChange();
         state.componentCount += changes.componentCountChange();
-        state.largestComponents.handleSwitch();
+        if (!changes.isComplete()) {
+            state.largestComponents.handleSwitch();
+        }
+        var formerHeavyComponents = new Long2ObjectOpenHashMap<StitcherState.HeavyComponent>();
         for (long label : changes.removedLabels().toLongArray()) {
-            state.heavyComponents.remove(label);
+            if (state.heavyComponents.containsKey(label)) {
+                formerHeavyComponents.put(label, state.heavyComponents.remove(label));
+            }
             state.largestComponents.removeComponent(label, Long.MAX_VALUE);
         }
         List<HeavyUpdate> heavyUpdates = new ArrayList<>();
@@ -132,9 +141,13 @@ public final class Stitcher {
             Summary summary = component.summary();
             state.largestComponents.removeComponent(label, Long.MAX_VALUE);
             state.largestComponents.addComponent(label, summary.size(), summary.bannedCount());
-            if (summary.size() >= state.heavyThreshold) {
+            StitcherState.HeavyComponent former = formerHeavyComponents.get(label);
+            if (summary.size() >= state.heavyThreshold || former != null) {
+                ShardSet shards = former != null && summary.shards().equals(ShardSet.EMPTY)
+                        ? former.decodeSummary().shards()
+                        : summary.shards();
                 var encoded = new ByteWriter();
-                summary.encode(encoded);
+                new Summary(summary.size(), summary.bannedCount(), shards).encode(encoded);
                 state.heavyComponents.put(label, new StitcherState.HeavyComponent(label, encoded.toByteArray()));
                 heavyUpdates.add(new HeavyUpdate(label, summary.size(), summary.bannedCount()));
             }
@@ -142,10 +155,20 @@ public final class Stitcher {
         return heavyUpdates;
     }
 
-    /** Returns the labels of the replicated ranking, of which a switch must name those that it changes. */
+    /**
+     * Returns the labels of the replicated ranking, and the heavy ones that are below the threshold. A switch must name
+     * those that it changes.
+     */
     public LongList listRankedLabels() {
-        return LongArrayList.toList(
-                state.largestComponents.replicated.getRanking().stream().mapToLong(HeavyUpdate::label));
+        return LongArrayList.toList(Stream.concat(
+                        state.largestComponents.replicated.getRanking().stream(),
+                        streamHeavyComponents().filter(component -> component.size() < state.heavyThreshold))
+                .mapToLong(HeavyUpdate::label)
+                .distinct());
+    }
+
+    private Stream<HeavyUpdate> streamHeavyComponents() {
+        return state.heavyComponents.values().stream().map(StitcherState.HeavyComponent::decodeTotals);
     }
 
     private void advanceVersion(long version) {
@@ -178,10 +201,8 @@ public final class Stitcher {
      * component is omitted. The list can end early until the requests of {@link #requestRankingScans} are answered.
      */
     public List<HeavyUpdate> getLargestComponents() {
-        Stream<HeavyUpdate> heavy = state.heavyComponents.values().stream().map(component -> {
-            var summary = new ByteReader(component.summary());
-            return new HeavyUpdate(component.label(), summary.readVarint(), summary.readVarint());
-        });
+        Stream<HeavyUpdate> heavy =
+                streamHeavyComponents().filter(component -> component.size() >= state.heavyThreshold);
         Stream<HeavyUpdate> light = state.largestComponents.listProvenRanks().stream()
                 .filter(component -> component.size() < state.heavyThreshold);
         return Stream.concat(heavy, light)

@@ -1,6 +1,9 @@
 package io.stitchgraph.core.merge;
 
+import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.Memory;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
@@ -16,6 +19,15 @@ final class StitcherState {
         /** For a component whose home shard has its summary. */
         HeavyComponent(long label, byte[] summary) {
             this(label, summary, 0, 0);
+        }
+
+        Summary decodeSummary() {
+            return Summary.decode(new ByteReader(summary));
+        }
+
+        HeavyUpdate decodeTotals() {
+            var reader = new ByteReader(summary);
+            return new HeavyUpdate(label, reader.readVarint(), reader.readVarint());
         }
 
         boolean isRotated() {

@@ -61,7 +61,9 @@ final class HashIndexTest {
                 addresses.add(insertEntry(random.nextLong() & hashMask, 0));
             }
         }
-        IntStream.range(0, index.getTableCount()).forEach(index::removeHiddenEntries);
+        IntStream.range(0, index.getTableCount())
+                .forEach(table ->
+                        index.replaceEntries(table, address -> records.isHidden(address) ? PagedArena.NULL : address));
         while (index.undoLastSplit()) {
             assertThat(index.getTableCount()).isGreaterThanOrEqualTo(tableCount);
         }

@@ -73,9 +73,7 @@ final class GroupTotals {
     }
 
     Summary toSummary() {
-        var encoded = new ByteWriter();
-        copyShards().encode(encoded);
-        return new Summary(size, bannedCount, ShardSet.decode(new ByteReader(encoded.toByteArray())));
+        return new Summary(size, bannedCount, ShardSet.copyOf(copyShards()));
     }
 
     void addTotals(GroupTotals other) {

@@ -291,6 +291,10 @@ final class LoadProgram implements JobProgram {
         changes.addChanges(version, newVersion, () -> {
             version = newVersion;
             newNodeCount -= changes.getVoidNodeCount();
+            largestGroups.setRequiredLabels(rankedLabels);
+            rankedLabels.stream()
+                    .filter(label -> forest.getTable().findRow(label) != GroupTable.ABSENT)
+                    .forEach(round::touchVertex);
             finishRound(round, rankedLabels);
         });
     }

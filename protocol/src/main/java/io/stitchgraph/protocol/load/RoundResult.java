@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,11 +42,15 @@ record RoundResult(
                 reader.readList(in -> new StitcherSwitch.Component(in.readVarint(), Summary.decode(in))));
     }
 
-    /** Returns the sum of all shards' results, with every heavy group and the largest light ones. */
+    /** Returns the sum of all shards' results, with every group that is heavy or has a replaced label, and the largest others. */
     static StitcherSwitch combineResults(List<RoundResult> results, int heavyThreshold) {
+        Set<Long> replacedLabels = results.stream()
+                .flatMap(result -> result.replacedLabels.stream())
+                .collect(Collectors.toSet());
         Map<Boolean, List<StitcherSwitch.Component>> groupsByHeaviness = results.stream()
                 .flatMap(result -> result.groups.stream())
-                .collect(Collectors.partitioningBy(group -> group.summary().size() >= heavyThreshold));
+                .collect(Collectors.partitioningBy(
+                        group -> group.summary().size() >= heavyThreshold || replacedLabels.contains(group.label())));
         Stream<StitcherSwitch.Component> lightGroups = Objects.requireNonNull(groupsByHeaviness.get(false)).stream()
                 .sorted(Comparator.comparingLong(group -> -group.summary().size()))
                 .limit(MAX_LIGHT_GROUP_COUNT);

@@ -28,8 +28,11 @@ public record BanGroupRequest(
     public static final long NO_TICKET = 0;
     public static final long NO_REQUEST_HASH = 0;
 
-    /** A key, and the {@code GraphChanges} record that the leader logs if the node's state has to flip. */
-    public record Target(byte[] key, byte[] change) {}
+    /** A key, and the {@code GraphChanges} record that the leader logs if the node's state has to flip.
+     *
+     * @param wasBanned the state that the lookup has found, which tells the leader of a ban that a removal has ended
+     */
+    public record Target(byte[] key, boolean wasBanned, byte[] change) {}
 
     /**
      * Why an attempt has no effect.
@@ -63,7 +66,7 @@ public record BanGroupRequest(
                 reader.readBoolean(),
                 reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty(),
                 reader.readLong(),
-                reader.readList(in -> new Target(in.readBytes(), in.readBytes())));
+                reader.readList(in -> new Target(in.readBytes(), in.readBoolean(), in.readBytes())));
     }
 
     @Override
@@ -76,6 +79,9 @@ public record BanGroupRequest(
         basedOnVersion.ifPresent(writer::writeVarint);
         writer.writeLong(ticket)
                 .writeList(
-                        targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()));
+                        targets,
+                        (target, out) -> out.writeBytes(target.key())
+                                .writeBoolean(target.wasBanned())
+                                .writeBytes(target.change()));
     }
 }

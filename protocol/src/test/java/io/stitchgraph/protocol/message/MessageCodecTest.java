@@ -70,7 +70,7 @@ class MessageCodecTest {
                             true,
                             OptionalLong.of(2),
                             -7,
-                            List.of(new BanGroupRequest.Target(new byte[] {65}, new byte[] {3})))),
+                            List.of(new BanGroupRequest.Target(new byte[] {65}, true, new byte[] {3})))),
             new CallRequest(
                     1,
                     2,

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * shards and then opens further shards in ascending order, until it expects to fill the page. A small component
  * therefore takes one round, and so does a page of the giant if the cluster has enough shards.
  *
- * <p>A scan's work is bounded, so it ends early among members without edges, such as the leaves of a star. The next
+ * <p>A scan's work is bounded, so it ends early among members without edges, such as the leaves of a star, and among the nodes that
+ * a removal has taken from the component. The next
  * round then also opens further shards, and those that had items continue first. After a few such rounds the page ends,
  * even if it is empty.
  *
@@ -69,7 +70,7 @@ final class PageReader<T> {
     private long byteCount;
     private int pendingCallCount;
     private boolean isFirstPage;
-    /** Whether the last round found few edges, and one of its scans ended below its limit and before its shard's end. */
+    /** Whether the last round found few items, and one of its scans ended below its limit and before its shard's end. */
     private boolean isSparse;
 
     private int sparseRoundCount;
@@ -277,10 +278,7 @@ final class PageReader<T> {
         stillOpen.sort(Comparator.comparing(shard -> !isLongPosition(shard.position())));
         openShards = stillOpen;
         fetches.clear();
-        isSparse = isShort
-                && (start.kind() == GroupRequest.Scan.Kind.COMPONENT_EDGES
-                        || start.kind() == GroupRequest.Scan.Kind.NEIGHBORS)
-                && itemCount - previousItemCount < MIN_DENSE_ROUND_ITEMS;
+        isSparse = isShort && itemCount - previousItemCount < MIN_DENSE_ROUND_ITEMS;
         sparseRoundCount += isSparse ? 1 : 0;
     }
 

@@ -41,6 +41,8 @@ import java.util.stream.Stream;
  *       the queue. That proves that the request had not failed when it got that position, so a request that begins
  *       after its failure is decided later.
  *   <li>A copy of a request is no decision for a key that has the request's receipt. Two copies share no round.
+ *   <li>A removal ends a ban without a decision. A write that takes effect was resolved after the last removal, so its
+ *       lookups show that.
  * </ul>
  */
 final class BanQueue {
@@ -267,8 +269,10 @@ final class BanQueue {
         round.removeIf(waiter -> !waiter.equals(waiters.get(waiter.write.writeId())));
         Map<ByteBuffer, Lock> locks = new HashMap<>();
         for (Waiter waiter : round) {
-            List<BanDecision> previous = waiter.keys.stream()
-                    .map(key -> decisions.getOrDefault(key, BanDecision.NONE))
+            List<BanDecision> previous = waiter.write.targets().stream()
+                    .map(target -> decisions
+                            .getOrDefault(ByteBuffer.wrap(target.key()), BanDecision.NONE)
+                            .dropRemovedBan(target.wasBanned(), waiter.write.resolvedVersion()))
                     .toList();
             boolean banned = waiter.write.banned();
             long basedOnVersion = waiter.write.basedOnVersion().orElse(Long.MAX_VALUE);

@@ -196,7 +196,7 @@ public final class SalvageScan {
 
     /** Returns the decisions that the labels lack. An import would create a node for the unban of a key without a ban. */
     private Stream<BanChange> streamStoredBans(byte[] key, BanDecision stored) {
-        BanDecision known = stored.mergeWith(index.findLastBanChanges(key, labelVersion));
+        BanDecision known = mergeWithLabels(key, stored);
         return Stream.of(true, false)
                 .filter(banned -> known.banVersion() > 0 && known.getVersion(banned) > labelVersion)
                 .map(banned -> new BanChange(key, banned, known.getVersion(banned)));
@@ -207,13 +207,18 @@ public final class SalvageScan {
      * every stored decision is that of this write or of a later one.
      */
     private Stream<BanChange> streamUnversionedBan(byte[] key, BanDecision stored, boolean banned) {
-        BanDecision known = stored.mergeWith(index.findLastBanChanges(key, labelVersion));
+        BanDecision known = mergeWithLabels(key, stored);
         long storedVersion = Math.max(stored.getVersion(stored.isBanned()), log.getLastUnrecordedBanVersion());
         if (known.isBanned() == banned || known.getVersion(known.isBanned()) > storedVersion) {
             return Stream.empty();
         }
         long previousVersion = Math.max(storedVersion, Math.max(labelVersion, log.getCompleteVersion()));
         return Stream.of(new BanChange(key, banned, previousVersion + 1));
+    }
+
+    private BanDecision mergeWithLabels(byte[] key, BanDecision stored) {
+        BanDecision changes = index.findLastBanChanges(key, labelVersion);
+        return stored.dropRemovedBan(changes.isBanned(), labelVersion).mergeWith(changes);
     }
 
     private void sendBans(@Nullable Slice<byte[]> keys, BiFunction<byte[], BanDecision, Stream<BanChange>> toChanges) {

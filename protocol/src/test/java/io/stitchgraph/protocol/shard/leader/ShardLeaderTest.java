@@ -225,7 +225,7 @@ class ShardLeaderTest {
 
     private void sendBanAttempt(long writeId, long callId, long ticket, boolean banned, String... keys) {
         List<BanGroupRequest.Target> targets = Stream.of(keys)
-                .map(key -> new BanGroupRequest.Target(key.getBytes(UTF_8), new byte[] {1}))
+                .map(key -> new BanGroupRequest.Target(key.getBytes(UTF_8), true, new byte[] {1}))
                 .toList();
         var attempt = new BanGroupRequest(
                 writeId,
