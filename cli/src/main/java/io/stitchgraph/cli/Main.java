@@ -11,6 +11,7 @@ import io.stitchgraph.cli.query.ExportCommand;
 import io.stitchgraph.cli.query.MembersCommand;
 import io.stitchgraph.cli.query.NeighborsCommand;
 import io.stitchgraph.cli.query.OperationsCommand;
+import io.stitchgraph.cli.query.PathCommand;
 import io.stitchgraph.cli.query.StatusCommand;
 import io.stitchgraph.platform.Release;
 import java.io.IOException;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
             ComponentCommand.class,
             MembersCommand.class,
             NeighborsCommand.class,
+            PathCommand.class,
             BanCommand.Ban.class,
             BanCommand.Unban.class,
             StatusCommand.class,

@@ -16,6 +16,12 @@ public interface AsyncStitchgraph {
 
     CompletableFuture<EdgeWriteResult> writeEdgesSkippingPlaceholders(List<Edge> edges, List<String> checkNodes);
 
+    CompletableFuture<CheckResult> writeEdges(
+            List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode);
+
+    CompletableFuture<CheckResult> writeEdgesSkippingPlaceholders(
+            List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode);
+
     CompletableFuture<Long> writeBans(List<String> nodes, boolean banned);
 
     CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned);
@@ -29,6 +35,10 @@ public interface AsyncStitchgraph {
     CompletableFuture<ComponentResult> readComponent(String node, ReadMode mode);
 
     CompletableFuture<ComponentsResult> readComponents(List<String> nodes, ReadMode mode);
+
+    CompletableFuture<PathResult> findPathToBan(List<String> nodes, SearchOptions options, ReadMode mode);
+
+    CompletableFuture<PathResult> findPath(List<String> nodes, String target, SearchOptions options, ReadMode mode);
 
     CompletableFuture<Page<String>> readMemberPage(String node, boolean bannedOnly, int limit, ReadMode mode);
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,18 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
     }
 
     @Override
+    public CompletableFuture<CheckResult> writeEdges(
+            List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode) {
+        return sendEdgesAndSearch(edges, checkNodes, false, options, edgeMode);
+    }
+
+    @Override
+    public CompletableFuture<CheckResult> writeEdgesSkippingPlaceholders(
+            List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode) {
+        return sendEdgesAndSearch(edges, checkNodes, true, options, edgeMode);
+    }
+
+    @Override
     public CompletableFuture<Long> writeBans(List<String> nodes, boolean banned) {
         return Futures.map(changeBans(nodes, banned), result -> {
             if (!result.skippedNodes().isEmpty()) {
@@ -112,6 +125,19 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
     @Override
     public CompletableFuture<ComponentsResult> readComponents(List<String> nodes, ReadMode mode) {
         return transport.send(new Operations.ReadComponents(copyKeys(nodes), mode), settings);
+    }
+
+    @Override
+    public CompletableFuture<PathResult> findPathToBan(List<String> nodes, SearchOptions options, ReadMode mode) {
+        return transport.send(new SearchOperations.FindPath(copyKeys(nodes), null, options, mode), settings);
+    }
+
+    @Override
+    public CompletableFuture<PathResult> findPath(
+            List<String> nodes, String target, SearchOptions options, ReadMode mode) {
+        return transport.send(
+                new SearchOperations.FindPath(copyKeys(nodes), Objects.requireNonNull(target, "target"), options, mode),
+                settings);
     }
 
     @Override
@@ -348,14 +374,34 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
             List<String> checkNodes,
             boolean skipPlaceholders,
             Function<EdgeWriteResult, T> converter) {
+        return transport.send(createWrite(edges, checkNodes, skipPlaceholders, converter), settings);
+    }
+
+    private CompletableFuture<CheckResult> sendEdgesAndSearch(
+            List<Edge> edges,
+            List<String> checkNodes,
+            boolean skipPlaceholders,
+            SearchOptions options,
+            ReadMode edgeMode) {
         return transport.send(
-                new Operations.WriteEdges<>(
-                        List.copyOf(edges),
-                        copyKeys(checkNodes),
-                        skipPlaceholders,
-                        allowPlaceholders && !skipPlaceholders,
-                        converter),
+                new SearchOperations.WriteAndSearch(
+                        createWrite(edges, checkNodes, skipPlaceholders, Function.identity()),
+                        options,
+                        Objects.requireNonNull(edgeMode, "edgeMode")),
                 settings);
+    }
+
+    private <T> Operations.WriteEdges<T> createWrite(
+            List<Edge> edges,
+            List<String> checkNodes,
+            boolean skipPlaceholders,
+            Function<EdgeWriteResult, T> converter) {
+        return new Operations.WriteEdges<>(
+                List.copyOf(edges),
+                copyKeys(checkNodes),
+                skipPlaceholders,
+                allowPlaceholders && !skipPlaceholders,
+                converter);
     }
 
     private CompletableFuture<OperationStatus> postOperation(String target, byte[] body) {

@@ -1,5 +1,7 @@
 package io.stitchgraph.client;
 
+import java.util.Arrays;
+
 /** Why a call failed. */
 public enum ErrorCode {
     /** HTTP 400. Nothing was stored. */
@@ -27,7 +29,16 @@ public enum ErrorCode {
     /** A ban change skipped nodes. See {@link SkippedNodesException}. */
     CONFLICT,
     /** HTTP 404: the server knows no such operation or path. */
-    NOT_FOUND;
+    NOT_FOUND,
+    /** HTTP 422: a search has reached more than its maxVisited nodes. */
+    LIMIT_EXCEEDED;
+
+    static ErrorCode fromName(String name) {
+        return Arrays.stream(values())
+                .filter(candidate -> candidate.name().equals(name))
+                .findAny()
+                .orElse(INVALID_RESPONSE);
+    }
 
     static ErrorCode fromHttpStatus(int status) {
         return switch (status) {
@@ -35,6 +46,7 @@ public enum ErrorCode {
             case 401 -> UNAUTHENTICATED;
             case 403 -> PERMISSION_DENIED;
             case 413 -> PAYLOAD_TOO_LARGE;
+            case 422 -> LIMIT_EXCEEDED;
             case 429 -> RESOURCE_EXHAUSTED;
             case 502, 503 -> UNAVAILABLE;
             case 408, 504 -> DEADLINE_EXCEEDED;

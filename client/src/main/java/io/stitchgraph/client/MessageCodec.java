@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.stitchgraph.schema.NodeState;
 import io.stitchgraph.schema.Response;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -109,10 +108,6 @@ final class MessageCodec {
     }
 
     static StitchgraphException decodeError(io.stitchgraph.schema.Error error) {
-        ErrorCode code = Arrays.stream(ErrorCode.values())
-                .filter(candidate -> candidate.name().equals(error.getCode()))
-                .findAny()
-                .orElse(ErrorCode.INVALID_RESPONSE);
-        return new StitchgraphException(code, error.getMessage());
+        return new StitchgraphException(ErrorCode.fromName(error.getCode()), error.getMessage());
     }
 }

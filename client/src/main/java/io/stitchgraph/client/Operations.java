@@ -44,15 +44,22 @@ final class Operations {
 
         @Override
         public Request encodeRequest() {
+            return encodeRequest(json -> {});
+        }
+
+        Request encodeRequest(RequestEncoder.FieldWriter otherFields) {
             return Request.createPost(
                     getKind(),
                     RequestEncoder.appendAllowPlaceholders("/v1/edges", allowPlaceholders),
-                    RequestEncoder.encodeEdges(edges, checkNodes, skipPlaceholders));
+                    RequestEncoder.encodeEdges(edges, checkNodes, skipPlaceholders, otherFields));
         }
 
         @Override
         public T decodeBody(Call.Body body) {
-            JsonObject json = JsonObject.parse(body.bytes());
+            return decodeJson(JsonObject.parse(body.bytes()));
+        }
+
+        T decodeJson(JsonObject json) {
             ComponentsResult result = ResponseDecoder.decodeComponents(json, checkNodes);
             List<Integer> skippedEdges = skipPlaceholders ? json.getValues("skippedEdges", Integer.class) : List.of();
             return converter.apply(new EdgeWriteResult(result.components(), result.version(), skippedEdges));

@@ -20,7 +20,7 @@ final class RequestEncoder {
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
             .build();
 
-    private interface FieldWriter {
+    interface FieldWriter {
         void writeFields(JsonGenerator json) throws IOException;
     }
 
@@ -53,7 +53,8 @@ final class RequestEncoder {
         return target + (target.indexOf('?') < 0 ? '?' : '&') + name + '=' + value;
     }
 
-    static byte[] encodeEdges(List<Edge> edges, List<String> checkNodes, boolean skipPlaceholders) {
+    static byte[] encodeEdges(
+            List<Edge> edges, List<String> checkNodes, boolean skipPlaceholders, FieldWriter otherFields) {
         return encodeObject(json -> {
             json.writeArrayFieldStart("edges");
             for (Edge edge : edges) {
@@ -72,6 +73,7 @@ final class RequestEncoder {
             if (skipPlaceholders) {
                 json.writeBooleanField("skipPlaceholders", true);
             }
+            otherFields.writeFields(json);
         });
     }
 
@@ -180,7 +182,7 @@ final class RequestEncoder {
         return encodeObject(json -> {});
     }
 
-    private static void writeStrings(JsonGenerator json, String name, List<String> values) throws IOException {
+    static void writeStrings(JsonGenerator json, String name, List<String> values) throws IOException {
         json.writeArrayFieldStart(name);
         for (String value : values) {
             json.writeString(value);
@@ -188,7 +190,7 @@ final class RequestEncoder {
         json.writeEndArray();
     }
 
-    private static byte[] encodeObject(FieldWriter fieldWriter) {
+    static byte[] encodeObject(FieldWriter fieldWriter) {
         ByteArrayBuilder output = new ByteArrayBuilder();
         try (JsonGenerator json = JSON_FACTORY.createGenerator(output)) {
             json.writeStartObject();

@@ -187,7 +187,7 @@ final class ResponseDecoder {
                                 component.getLong("bannedCount"))));
     }
 
-    private static long getLagMillis(JsonObject json) {
+    static long getLagMillis(JsonObject json) {
         return json.hasValue("lagMillis") ? json.getLong("lagMillis") : 0;
     }
 }

@@ -30,6 +30,20 @@ public interface Stitchgraph {
     EdgeWriteResult writeEdgesSkippingPlaceholders(List<Edge> edges, List<String> checkNodes);
 
     /**
+     * Like {@link #writeEdges(List, List)}, and also searches the nearest ban from each of 1 to 16 checkNodes. A search that
+     * fails is a {@link NearestBan.Failure} in the result, and does not fail the write.
+     *
+     * @param options must have a maxDegree
+     * @param edgeMode fresh, or stale, which is faster: the search then runs beside the commit, on these edges and those of a
+     *     version that may lack the other writes of the last maxLagMillis. The bans are always fresh.
+     */
+    CheckResult writeEdges(List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode);
+
+    /** Combines {@link #writeEdgesSkippingPlaceholders(List, List)} with the search of the nearest bans. */
+    CheckResult writeEdgesSkippingPlaceholders(
+            List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode);
+
+    /**
      * Like {@link #changeBans(List, boolean)}, but returns only the version.
      *
      * @throws SkippedNodesException if a node was skipped
@@ -62,6 +76,12 @@ public interface Stitchgraph {
 
     /** Reads up to 10,000 nodes at one version. */
     ComponentsResult readComponents(List<String> nodes, ReadMode mode);
+
+    /** Finds a shortest path from any of 1 to 100 nodes to a banned node, ignoring the direction of edges. */
+    PathResult findPathToBan(List<String> nodes, SearchOptions options, ReadMode mode);
+
+    /** Like {@link #findPathToBan}, for a path that ends at target. */
+    PathResult findPath(List<String> nodes, String target, SearchOptions options, ReadMode mode);
 
     /** Reads the first page of the members of node's component. limit is 1 to 100,000. */
     Page<String> readMemberPage(String node, boolean bannedOnly, int limit, ReadMode mode);

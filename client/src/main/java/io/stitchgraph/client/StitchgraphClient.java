@@ -103,6 +103,17 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     }
 
     @Override
+    public CheckResult writeEdges(List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode) {
+        return transport.await(() -> async.writeEdges(edges, checkNodes, options, edgeMode));
+    }
+
+    @Override
+    public CheckResult writeEdgesSkippingPlaceholders(
+            List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode) {
+        return transport.await(() -> async.writeEdgesSkippingPlaceholders(edges, checkNodes, options, edgeMode));
+    }
+
+    @Override
     public long writeBans(List<String> nodes, boolean banned) {
         return transport.await(() -> async.writeBans(nodes, banned));
     }
@@ -135,6 +146,16 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     @Override
     public ComponentsResult readComponents(List<String> nodes, ReadMode mode) {
         return transport.await(() -> async.readComponents(nodes, mode));
+    }
+
+    @Override
+    public PathResult findPathToBan(List<String> nodes, SearchOptions options, ReadMode mode) {
+        return transport.await(() -> async.findPathToBan(nodes, options, mode));
+    }
+
+    @Override
+    public PathResult findPath(List<String> nodes, String target, SearchOptions options, ReadMode mode) {
+        return transport.await(() -> async.findPath(nodes, target, options, mode));
     }
 
     @Override

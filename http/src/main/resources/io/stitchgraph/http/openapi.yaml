@@ -241,6 +241,28 @@ paths:
               schema: { $ref: "#/components/schemas/HubList" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/paths:
+    post:
+      operationId: findPath
+      summary: Finds one shortest path from any of some nodes to a banned node, or to a target. Direction is ignored.
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/maxLagMillis"
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/PathQuery" }
+            example: { nodes: ["card:9"], maxHops: 4, maxDegree: 30 }
+      responses:
+        "200":
+          description: The path, or that none exists within the limits. A search that gives up is a 422.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/PathResult" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/export:
     get:
       operationId: exportGraph
@@ -669,7 +691,7 @@ components:
   responses:
     Error:
       description: >-
-        A refusal, which never carries a partial answer: 400, 401, 403, 404, 405, 413, 415, 429, 500, 503 or 504.
+        A refusal, which never carries a partial answer: 400, 401, 403, 404, 405, 413, 415, 422, 429, 500, 503 or 504.
         After a 429, 500, 503 or 504, any subset of a write may be stored.
       headers:
         Retry-After:
@@ -796,6 +818,78 @@ components:
         componentId: { $ref: "#/components/schemas/ComponentId" }
         size: { $ref: "#/components/schemas/Count" }
         bannedCount: { $ref: "#/components/schemas/Count" }
+        nearestBan: { $ref: "#/components/schemas/NearestBan" }
+    MaxDegree:
+      type: integer
+      format: int64
+      minimum: 0
+      description: No node inside the path has more distinct edges, of all types. The path's two ends are exempt.
+    EdgeTypes:
+      type: array
+      minItems: 1
+      maxItems: 100
+      items: { type: string, minLength: 1, maxLength: 64 }
+      description: Limits the path to edges of these types.
+    PathQuery:
+      type: object
+      additionalProperties: false
+      required: [nodes]
+      properties:
+        nodes: { type: array, minItems: 1, maxItems: 100, items: { $ref: "#/components/schemas/Key" } }
+        target: { $ref: "#/components/schemas/Key" }
+        maxHops: { type: integer, minimum: 0, maximum: 64, default: 4 }
+        maxDegree: { $ref: "#/components/schemas/MaxDegree" }
+        edgeTypes: { $ref: "#/components/schemas/EdgeTypes" }
+        maxVisited: { type: integer, minimum: 1, maximum: 1000000, default: 100000 }
+    PathResult:
+      type: object
+      required: [found, hops, nodes, edges, skippedHubCount, version]
+      properties:
+        found: { type: boolean }
+        hops: { type: [integer, "null"], description: Null if no path exists. }
+        nodes: { type: array, items: { $ref: "#/components/schemas/Key" } }
+        edges: { type: array, items: { $ref: "#/components/schemas/VersionedEdge" } }
+        skippedHubCount: { $ref: "#/components/schemas/Count" }
+        version: { $ref: "#/components/schemas/Version" }
+        lagMillis: { $ref: "#/components/schemas/LagMillis" }
+    NearestBanQuery:
+      type: object
+      description: Searches the nearest banned node from each key of check, which must then have 1 to 16.
+      additionalProperties: false
+      required: [maxDegree]
+      properties:
+        maxHops: { type: integer, minimum: 0, maximum: 6, default: 4 }
+        maxDegree: { $ref: "#/components/schemas/MaxDegree" }
+        edgeTypes: { $ref: "#/components/schemas/EdgeTypes" }
+        maxVisited: { type: integer, minimum: 1, maximum: 1000000, default: 10000 }
+        maxLagMillis:
+          type: integer
+          minimum: 1
+          maximum: 60000
+          description: Lets the search run beside the commit, on the edges of an older version and those of the request.
+    NearestBan:
+      type: object
+      description: >-
+        Only in the answer to a write with nearestBan. It has either error or all other fields, which are exact for
+        the edges of edgeVersion together with the request's own, and for the bans of the write's version.
+      properties:
+        error: { $ref: "#/components/schemas/Error" }
+        found: { type: boolean }
+        hops: { type: [integer, "null"], description: Null if no path exists. }
+        nodes: { type: array, items: { $ref: "#/components/schemas/Key" } }
+        edges: { type: array, items: { $ref: "#/components/schemas/PathEdge" } }
+        skippedHubCount: { $ref: "#/components/schemas/Count" }
+        edgeVersion: { $ref: "#/components/schemas/Version" }
+        lagMillis: { $ref: "#/components/schemas/LagMillis" }
+    PathEdge:
+      type: object
+      description: An edge of the request itself has no version if edgeVersion lacks it.
+      required: [source, target, type]
+      properties:
+        source: { $ref: "#/components/schemas/Key" }
+        target: { $ref: "#/components/schemas/Key" }
+        type: { $ref: "#/components/schemas/EdgeType" }
+        version: { $ref: "#/components/schemas/Version" }
     EdgeWrite:
       type: object
       additionalProperties: false
@@ -803,6 +897,7 @@ components:
       properties:
         edges: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Edge" } }
         check: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Key" } }
+        nearestBan: { $ref: "#/components/schemas/NearestBanQuery" }
         skipPlaceholders:
           type: boolean
           default: false
@@ -1248,6 +1343,7 @@ components:
                 PAYLOAD_TOO_LARGE,
                 UNSUPPORTED_MEDIA_TYPE,
                 MISDIRECTED_REQUEST,
+                LIMIT_EXCEEDED,
                 RESOURCE_EXHAUSTED,
                 INTERNAL,
                 UNAVAILABLE,

@@ -11,15 +11,21 @@ import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.BanStates;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.GraphPath;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.Hubs;
 import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.NearestBan;
+import io.stitchgraph.protocol.api.NearestBanQuery;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.PathQuery;
+import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
@@ -33,6 +39,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -133,6 +140,38 @@ class FakeGraphService implements GraphService {
                     .toList());
             return describeNodes(checkKeys, new ReadStamp(newVersion, ReadStamp.NO_LAG));
         });
+    }
+
+    /** The last query of either kind. */
+    volatile Record searchQuery;
+
+    /** The outcome of every search. */
+    volatile NearestBan searchOutcome = new NearestBan.Answer(GraphPath.createNotFound(0), new ReadStamp(0, 0));
+
+    @Override
+    public void writeEdgesAndSearch(
+            List<Edge> newEdges,
+            List<byte[]> checkKeys,
+            NearestBanQuery query,
+            long timeoutMillis,
+            Callback<CheckResult> callback) {
+        searchQuery = query;
+        writeEdges(
+                newEdges,
+                checkKeys,
+                timeoutMillis,
+                callback.mapResult(
+                        result -> new CheckResult(result, Collections.nCopies(checkKeys.size(), searchOutcome))));
+    }
+
+    @Override
+    public void findPath(PathQuery query, ReadMode mode, long timeoutMillis, Callback<PathResult> callback) {
+        searchQuery = query;
+        switch (searchOutcome) {
+            case NearestBan.Answer answer ->
+                complete(timeoutMillis, callback, () -> new PathResult(answer.path(), createStamp(mode)));
+            case NearestBan.Failure failure -> callback.handleFailure(failure.code(), failure.message());
+        }
     }
 
     @Override

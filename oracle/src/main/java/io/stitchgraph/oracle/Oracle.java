@@ -15,6 +15,7 @@ public final class Oracle {
     private final RemovalChecker removalChecker;
     private final IdChecker idChecker;
     private final AnswerChecker answerChecker;
+    private final PathChecker pathChecker;
 
     /** Takes the history once all exports and operations have been added to it. */
     public Oracle(StoredHistory history, Findings findings) {
@@ -29,6 +30,7 @@ public final class Oracle {
         }
         idChecker = new IdChecker(findings);
         answerChecker = new AnswerChecker(history, referenceGraph, idChecker, findings);
+        pathChecker = new PathChecker(history, referenceGraph, findings);
     }
 
     /** The removal of a node is a decision that it is not banned, so a ban that is based on an earlier version skips it. */
@@ -47,6 +49,10 @@ public final class Oracle {
 
     public AnswerChecker getAnswerChecker() {
         return answerChecker;
+    }
+
+    public PathChecker getPathChecker() {
+        return pathChecker;
     }
 
     /** Takes every valid edge write, whatever its outcome, in any order, without the edges that it has skipped. */

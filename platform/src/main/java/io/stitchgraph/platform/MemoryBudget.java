@@ -76,6 +76,16 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 32;
     }
 
+    /** Returns the bound on the nodes that a gateway's searches have visited. */
+    public long getSearchBytes() {
+        return heapBytes / 4;
+    }
+
+    /** Returns the size of a gateway's filter of banned keys, which has about 2 bytes for each key at its best load. */
+    public long getBanFilterBytes() {
+        return Math.min(heapBytes / 128, 16 * MIB);
+    }
+
     public long getSmallRequestBytes() {
         return Math.clamp(heapBytes / 16, 8 * MIB, 128 * MIB);
     }

@@ -12,6 +12,8 @@ public enum TimedStep {
     COMMIT,
     /** A write completes its check at that version. */
     CHECK,
+    /** A write waits for what remains of its searches for the nearest ban. */
+    SEARCH,
     /** One write and sync of the log, for all groups of the server. */
     SYNC,
     /** From the append of an entry at a shard's leader until a majority has synced it. */

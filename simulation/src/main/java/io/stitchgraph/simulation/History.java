@@ -11,8 +11,10 @@ import io.stitchgraph.oracle.BulkLoad;
 import io.stitchgraph.oracle.GraphTotals;
 import io.stitchgraph.oracle.ListingKind;
 import io.stitchgraph.oracle.Outcome;
+import io.stitchgraph.oracle.PathChecker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that clients sent and received, as values. */
@@ -53,6 +55,9 @@ record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<BulkLo
 
     record ConnectedAnswer(String origin, long version, String first, String second, boolean connected)
             implements Answer {}
+
+    /** check passes the answer of a search to the oracle, with origin as its evidence. */
+    record SearchAnswer(String origin, long version, BiConsumer<PathChecker, String> check) implements Answer {}
 
     record AuditAnswer(String origin, long version, GraphTotals totals) implements Answer {}
 

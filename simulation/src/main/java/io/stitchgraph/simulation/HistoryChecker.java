@@ -54,7 +54,7 @@ final class HistoryChecker {
                     answer.origin(),
                     answer.version(),
                     finalExport.version());
-            checkAnswer(oracle.getAnswerChecker(), answer);
+            checkAnswer(oracle, answer);
         }
         oracle.finishAnswerChecks();
     }
@@ -72,11 +72,13 @@ final class HistoryChecker {
         return new Oracle(new StoredHistory(graph), FINDINGS);
     }
 
-    private static void checkAnswer(AnswerChecker checker, Answer answer) {
+    private static void checkAnswer(Oracle oracle, Answer answer) {
+        AnswerChecker checker = oracle.getAnswerChecker();
         long version = answer.version();
         switch (answer) {
             case ConnectedAnswer pair ->
                 checker.checkConnected(pair.first(), pair.second(), version, pair.connected(), pair);
+            case History.SearchAnswer search -> search.check().accept(oracle.getPathChecker(), search.origin());
             case AuditAnswer audit -> checker.checkTotals(version, audit.totals(), audit);
             case NodeAnswer node -> {
                 checker.checkComponent(node.key(), version, node.componentId(), node.size(), node);

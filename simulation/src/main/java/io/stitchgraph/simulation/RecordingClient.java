@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -76,13 +77,18 @@ final class RecordingClient {
                 timeoutMillis,
                 (service, callback) -> service.writeEdges(
                         edges.stream().map(TextEdge::toEdge).toList(), encodeKeys(checkKeys), timeoutMillis, callback));
+        return recordEdgeWrite(call, edges, checkKeys, result -> result);
+    }
+
+    <T> Call<T> recordEdgeWrite(
+            Call<T> call, List<TextEdge> edges, List<String> checkKeys, Function<T, Components> getComponents) {
         recordWrite(
                 call,
                 edges,
                 edges.stream().map(TextEdge::source).toList(),
-                result -> result.stamp().version(),
+                result -> getComponents.apply(result).stamp().version(),
                 (history, outcome) -> history.edgeWrites().add(new History.EdgeWrite(edges, outcome)));
-        return call.addSuccessHandler(result -> recordComponents(call, checkKeys, result));
+        return call.addSuccessHandler(result -> recordComponents(call, checkKeys, getComponents.apply(result)));
     }
 
     /** Sends a ban without a version, or an unban that is based on the highest version that any answer has named. */

@@ -6,6 +6,7 @@ import static io.stitchgraph.simulation.Draws.drawLogUniform;
 import static io.stitchgraph.simulation.Draws.drawWeighted;
 
 import io.stitchgraph.oracle.ListingKind;
+import io.stitchgraph.oracle.Search;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Open-loop random requests to random servers, in bursts so that they race. Most edges join recent keys, which keeps
@@ -31,6 +33,7 @@ final class Workload {
 
     private final GraphCluster cluster;
     private final RecordingClient client;
+    private final SearchClient searches;
     private final SplittableRandom random;
     private final List<Operation> operations;
     private final List<TextEdge> sentEdges = new ArrayList<>();
@@ -50,12 +53,15 @@ final class Workload {
     Workload(GraphCluster cluster, RecordingClient client, SplittableRandom random) {
         this.cluster = cluster;
         this.client = client;
+        searches = new SearchClient(client);
         this.random = random;
         operations = List.of(
                 new Operation(random.nextInt(20, 100), this::writeEdges),
                 new Operation(random.nextInt(40), this::writeBans),
                 new Operation(random.nextInt(5, 30), this::readConnected),
                 new Operation(random.nextInt(5, 30), this::readComponents),
+                new Operation(random.nextInt(20), this::writeAndSearch),
+                new Operation(random.nextInt(15), this::findPath),
                 new Operation(random.nextInt(8), this::listComponent),
                 new Operation(random.nextInt(2), this::exportGraph));
         newKeyProbability = random.nextDouble(0.2, 0.9);
@@ -170,6 +176,56 @@ final class Workload {
         sendHedgedCall(
                 router.findReadServer(keys.getFirst()),
                 serverId -> client.readComponents(serverId, keys, drawMode(), drawTimeoutMillis()));
+    }
+
+    private void writeAndSearch() {
+        if (!hasReverseEntries()) {
+            return;
+        }
+        List<TextEdge> edges = drawList(maxBatchSize, this::drawEdge);
+        sentEdges.addAll(edges);
+        List<String> checkKeys =
+                drawList(4, () -> drawChance(random, 0.7) ? drawEndpoint(drawElement(random, edges)) : drawSearchKey());
+        Search search = drawSearch(checkKeys, null, random.nextInt(7), drawLogUniform(random, 1, 40));
+        ReadMode mode =
+                drawChance(random, 0.3) ? ReadMode.FRESH : new ReadMode.Stale(drawLogUniform(random, 10, 60_000));
+        sendHedgedCall(
+                router.findWriteServer(edges.stream().map(TextEdge::source).toList()),
+                serverId -> searches.writeAndSearch(serverId, edges, search, mode, drawTimeoutMillis()));
+    }
+
+    /** A pinned search is sent twice, and must find the same path. */
+    private void findPath() {
+        if (!hasReverseEntries()) {
+            return;
+        }
+        Search search = drawSearch(
+                drawList(5, this::drawSearchKey),
+                random.nextBoolean() ? drawSearchKey() : null,
+                drawLogUniform(random, 1, 65) - 1,
+                drawChance(random, 0.3) ? Long.MAX_VALUE : drawLogUniform(random, 1, 40) - 1);
+        ReadMode mode = drawMode();
+        for (int count = mode instanceof ReadMode.Pinned ? 2 : 1; count > 0; count--) {
+            searches.findPath(drawServerId(), search, mode, drawTimeoutMillis());
+        }
+    }
+
+    private boolean hasReverseEntries() {
+        return listingKinds.contains(ListingKind.NEIGHBORS);
+    }
+
+    private Search drawSearch(List<String> keys, @Nullable String target, int maxHops, long maxDegree) {
+        return new Search(
+                keys,
+                target,
+                maxHops,
+                maxDegree,
+                drawChance(random, 0.2) ? List.of(drawElement(random, EDGE_TYPES)) : List.of(),
+                drawLogUniform(random, 1, 10_000));
+    }
+
+    private String drawSearchKey() {
+        return random.nextBoolean() ? drawKey() : formatKey(random.nextInt(keyCount));
     }
 
     private void listComponent() {

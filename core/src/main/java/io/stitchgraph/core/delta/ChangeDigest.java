@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * All that one version changed, on every shard, with hashes in place of keys. It turns facts about a node at the
@@ -117,7 +118,20 @@ public final class ChangeDigest {
         return true;
     }
 
-    private static int shortenHash(long hash) {
+    /** Passes the short hash of each key whose ban state the encoded digest changes. */
+    public static void forEachBanHash(ByteReader digest, IntConsumer action) {
+        digest.skipBytes(digest.readLength());
+        digest.skipBytes(digest.readLength());
+        for (ByteReader keys = digest.readSlice(); keys.hasRemaining(); ) {
+            int hash = keys.readInt();
+            if (keys.readVarint() == Labels.NONE) {
+                action.accept(hash);
+            }
+        }
+    }
+
+    /** Returns what a digest keeps of a key's hash. */
+    public static int shortenHash(long hash) {
         return Long.hashCode(hash);
     }
 }

@@ -5,10 +5,15 @@ import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.NearestBanQuery;
+import io.stitchgraph.protocol.api.PathQuery;
+import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -32,11 +37,20 @@ public final class GraphCalls {
         requests = new GraphRequests(validator);
     }
 
-    public void writeEdges(ApiCall call, GraphRequests.EdgeWrite write, Consumer<Components> handler) {
+    public void writeEdges(ApiCall call, GraphRequests.EdgeWrite write, Consumer<CheckResult> handler) {
         List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
         List<Edge> edges = write.edges();
         reserveResults(call, checkKeys);
-        call.callService(
+        NearestBanQuery query = write.nearestBan();
+        if (query != null) {
+            var lagMeter = new SearchLagMeter(query.mode());
+            call.<CheckResult>callService(
+                    callback -> service.writeEdgesAndSearch(
+                            edges, checkKeys, query, call.getRemainingMillis(), lagMeter.wrapCallback(callback)),
+                    result -> handler.accept(lagMeter.addElapsedTime(result)));
+            return;
+        }
+        call.<Components>callService(
                 callback -> {
                     if (edges.isEmpty()) {
                         service.readComponents(checkKeys, ReadMode.FRESH, call.getRemainingMillis(), callback);
@@ -44,7 +58,7 @@ public final class GraphCalls {
                         service.writeEdges(edges, checkKeys, call.getRemainingMillis(), callback);
                     }
                 },
-                handler);
+                result -> handler.accept(new CheckResult(result, List.of())));
     }
 
     public void writeBans(
@@ -89,6 +103,21 @@ public final class GraphCalls {
         reserveResults(call, keys);
         storedKeyCheck.checkKeys(
                 call, mode, keys, GraphCalls::formatNodeField, () -> readNodes(call, keys, mode, format));
+    }
+
+    public void findPath(ApiCall call, PathQuery query, ReadMode mode, Read.Format<PathResult> format) {
+        List<byte[]> keys = new ArrayList<>(query.keys());
+        if (query.target() != null) {
+            keys.add(query.target());
+        }
+        Read.Call<PathResult> read =
+                (readMode, timeoutMillis, callback) -> service.findPath(query, readMode, timeoutMillis, callback);
+        storedKeyCheck.checkKeys(
+                call,
+                mode,
+                keys,
+                index -> index < query.keys().size() ? formatNodeField(index) : "target",
+                () -> Read.start(call, mode, format, read));
     }
 
     private void readNodes(ApiCall call, List<byte[]> keys, ReadMode mode, Read.Format<Components> format) {

@@ -1,9 +1,7 @@
 package io.stitchgraph.http.call;
 
 import io.netty.buffer.ByteBuf;
-import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
-import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
 import java.util.concurrent.TimeUnit;
@@ -59,28 +57,10 @@ public final class Read<T> {
     }
 
     private Callback<T> recordResultTime(Callback<T> callback) {
-        return new Callback<>() {
-            @Override
-            public void handleStepEnd(TimedStep step, long durationNanos) {
-                callback.handleStepEnd(step, durationNanos);
-            }
-
-            @Override
-            public boolean isAbandoned() {
-                return callback.isAbandoned();
-            }
-
-            @Override
-            public void handleSuccess(T result) {
-                resultNanos = System.nanoTime();
-                callback.handleSuccess(result);
-            }
-
-            @Override
-            public void handleFailure(ErrorCode code, String message) {
-                callback.handleFailure(code, message);
-            }
-        };
+        return callback.mapResult(result -> {
+            resultNanos = System.nanoTime();
+            return result;
+        });
     }
 
     private void serializeResult(T result) {

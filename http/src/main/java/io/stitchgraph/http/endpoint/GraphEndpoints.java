@@ -8,6 +8,7 @@ import io.stitchgraph.http.call.Read;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.Query;
+import io.stitchgraph.http.request.SearchRequests;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
@@ -16,6 +17,7 @@ import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.Hubs;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
 import java.util.List;
 import java.util.function.Function;
@@ -34,6 +36,8 @@ public final class GraphEndpoints {
             (json, result) -> GraphJson.writeNodeFields(json, result.nodes().getFirst()));
     private static final Read.Format<Components> COMPONENTS = GraphJson.createReadFormat(
             Components::stamp, result -> result.nodes().size(), GraphJson::writeComponentsField);
+    private static final Read.Format<PathResult> PATH = GraphJson.createReadFormat(
+            PathResult::stamp, _ -> 1, (json, result) -> SearchJson.writePathFields(json, result.path()));
     private static final Read.Format<Page<byte[]>> MEMBERS =
             GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeMemberPageFields);
     private static final Read.Format<Page<VersionedEdge>> EDGES =
@@ -65,7 +69,8 @@ public final class GraphEndpoints {
                         exchange,
                         write,
                         result -> exchange.respondWithFields(
-                                result.nodes().size(), json -> GraphJson.writeEdgeWriteFields(json, write, result))));
+                                result.components().nodes().size(),
+                                json -> GraphJson.writeEdgeWriteFields(json, write, result))));
     }
 
     void writeBans(Query query, Exchange exchange) {
@@ -110,6 +115,12 @@ public final class GraphEndpoints {
         exchange.parseBody(
                 requests::parseComponentsRead,
                 keys -> calls.readComponents(exchange, keys, query.getReadMode(), COMPONENTS));
+    }
+
+    void findPath(Query query, Exchange exchange) {
+        exchange.parseBody(
+                SearchRequests::parsePathQuery,
+                pathQuery -> calls.findPath(exchange, pathQuery, query.getReadMode(), PATH));
     }
 
     void listMembers(Query query, Exchange exchange) {

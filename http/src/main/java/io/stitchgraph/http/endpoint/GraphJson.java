@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BareNode;
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.EncodedList;
 import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.VersionedEdge;
@@ -12,9 +13,11 @@ import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.transport.JsonWriter;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.Hubs;
+import io.stitchgraph.protocol.api.NearestBan;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadStamp;
 import java.io.IOException;
@@ -78,20 +81,29 @@ final class GraphJson {
     }
 
     static void writeComponentsField(JsonGenerator json, Components components) throws IOException {
+        writeComponentsField(json, components, List.of());
+    }
+
+    private static void writeComponentsField(JsonGenerator json, Components components, List<NearestBan> nearestBans)
+            throws IOException {
         json.writeArrayFieldStart("components");
-        for (Components.NodeState node : components.nodes()) {
+        for (int index = 0; index < components.nodes().size(); index++) {
             json.writeStartObject();
-            writeNodeFields(json, node);
+            writeNodeFields(json, components.nodes().get(index));
+            if (!nearestBans.isEmpty()) {
+                SearchJson.writeNearestBanField(json, nearestBans.get(index));
+            }
             json.writeEndObject();
         }
         json.writeEndArray();
     }
 
-    static void writeEdgeWriteFields(JsonGenerator json, GraphRequests.EdgeWrite write, Components result)
+    static void writeEdgeWriteFields(JsonGenerator json, GraphRequests.EdgeWrite write, CheckResult check)
             throws IOException {
+        Components result = check.components();
         json.writeNumberField("version", result.stamp().version());
         if (write.checkKeys() != null) {
-            writeComponentsField(json, result);
+            writeComponentsField(json, result, check.nearestBans());
         }
         if (write.skippedIndexes() != null) {
             json.writeArrayFieldStart("skippedEdges");
@@ -192,11 +204,15 @@ final class GraphJson {
 
     private static void writeEdge(JsonGenerator json, VersionedEdge edge) throws IOException {
         json.writeStartObject();
-        writeTextField(json, "source", edge.edge().source());
-        writeTextField(json, "target", edge.edge().target());
-        writeTextField(json, "type", edge.edge().type());
+        writeEdgeFields(json, edge.edge());
         json.writeNumberField("version", edge.version());
         json.writeEndObject();
+    }
+
+    static void writeEdgeFields(JsonGenerator json, Edge edge) throws IOException {
+        writeTextField(json, "source", edge.source());
+        writeTextField(json, "target", edge.target());
+        writeTextField(json, "type", edge.type());
     }
 
     private static void writeTextField(JsonGenerator json, String name, byte[] text) throws IOException {

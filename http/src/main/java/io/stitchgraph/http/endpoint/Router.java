@@ -29,6 +29,7 @@ public record Router(
             case CONNECTED -> graph.readConnected(query, exchange);
             case COMPONENT -> graph.readComponent(query, exchange);
             case COMPONENTS -> graph.readComponents(query, exchange);
+            case PATHS -> graph.findPath(query, exchange);
             case MEMBERS -> graph.listMembers(query, exchange);
             case SUBGRAPH -> graph.listEdges(query, exchange);
             case NEIGHBORS -> graph.listNeighbors(query, exchange);

@@ -15,7 +15,7 @@ record GrpcStatus(int code, String message) {
             case INVALID_ARGUMENT -> 3;
             case DEADLINE_EXCEEDED -> 4;
             case PERMISSION_DENIED -> 7;
-            case RESOURCE_EXHAUSTED, PAYLOAD_TOO_LARGE -> 8;
+            case RESOURCE_EXHAUSTED, PAYLOAD_TOO_LARGE, LIMIT_EXCEEDED -> 8;
             case MISDIRECTED_REQUEST -> 9; // FAILED_PRECONDITION
             case NOT_FOUND, METHOD_NOT_ALLOWED, UNSUPPORTED_MEDIA_TYPE -> 12; // UNIMPLEMENTED
             case INTERNAL -> 13;

@@ -12,10 +12,15 @@ import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.Query;
+import io.stitchgraph.http.request.SearchRequests;
+import io.stitchgraph.protocol.api.NearestBanQuery;
+import io.stitchgraph.protocol.api.PathQuery;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.schema.FindPath;
 import io.stitchgraph.schema.ReadComponents;
 import io.stitchgraph.schema.ReadConnected;
 import io.stitchgraph.schema.Request;
+import io.stitchgraph.schema.SearchLimits;
 import io.stitchgraph.schema.WriteBans;
 import io.stitchgraph.schema.WriteEdges;
 import java.io.IOException;
@@ -36,6 +41,8 @@ final class ProtobufRequest {
 
     /** The keys and the mode of a read. */
     record KeyRead(List<byte[]> keys, ReadMode mode) {}
+
+    record PathRead(PathQuery query, ReadMode mode) {}
 
     private interface Decoder<T> {
         T decode() throws IOException;
@@ -105,7 +112,8 @@ final class ProtobufRequest {
                     case Request.WRITE_EDGES_FIELD_NUMBER,
                             Request.WRITE_BANS_FIELD_NUMBER,
                             Request.READ_CONNECTED_FIELD_NUMBER,
-                            Request.READ_COMPONENTS_FIELD_NUMBER -> skipCall(field);
+                            Request.READ_COMPONENTS_FIELD_NUMBER,
+                            Request.FIND_PATH_FIELD_NUMBER -> skipCall(field);
                     default -> throw createUnknownFieldRefusal("the request");
                 }
             }
@@ -133,6 +141,7 @@ final class ProtobufRequest {
             List<Edge> edges = new ArrayList<>();
             List<byte[]> checkKeys = new ArrayList<>();
             boolean skipPlaceholders = false;
+            NearestBanQuery nearestBan = null;
             for (int field = nextField(); field != 0; field = nextField()) {
                 switch (field) {
                     case WriteEdges.EDGES_FIELD_NUMBER -> {
@@ -142,11 +151,12 @@ final class ProtobufRequest {
                     case WriteEdges.CHECK_FIELD_NUMBER -> addKey("check", checkKeys, 0, GraphRequests.MAX_CHECK_COUNT);
                     case WriteEdges.SKIP_PLACEHOLDERS_FIELD_NUMBER ->
                         skipPlaceholders = readVarint("skip_placeholders") != 0;
+                    case WriteEdges.NEAREST_BAN_FIELD_NUMBER -> nearestBan = readNearestBanQuery();
                     default -> throw createUnknownFieldRefusal("write_edges");
                 }
             }
             checkCount("edges", edges.size(), 1, GraphRequests.MAX_ITEM_COUNT);
-            return requests.createEdgeWrite(edges, checkKeys, skipPlaceholders);
+            return requests.createEdgeWrite(edges, checkKeys, skipPlaceholders).withNearestBan(nearestBan);
         });
     }
 
@@ -234,6 +244,72 @@ final class ProtobufRequest {
             }
             return new KeyRead(keys, mode);
         });
+    }
+
+    PathRead readPathRead() {
+        return decodeCall(() -> {
+            List<byte[]> keys = new ArrayList<>();
+            byte[] target = null;
+            var limits = SearchRequests.LimitsBuilder.createForPath();
+            ReadMode mode = ReadMode.FRESH;
+            for (int field = nextField(); field != 0; field = nextField()) {
+                switch (field) {
+                    case FindPath.NODES_FIELD_NUMBER -> addKey("nodes", keys, 1, SearchRequests.MAX_START_COUNT);
+                    case FindPath.TARGET_FIELD_NUMBER ->
+                        target = checkText(readBytes("target"), KeyValidator.MAX_KEY_BYTES, "target", NO_INDEX, "");
+                    case FindPath.LIMITS_FIELD_NUMBER -> readSearchLimits(limits);
+                    case FindPath.MODE_FIELD_NUMBER -> mode = readMode();
+                    default -> throw createUnknownFieldRefusal("find_path");
+                }
+            }
+            checkCount("nodes", keys.size(), 1, SearchRequests.MAX_START_COUNT);
+            return new PathRead(new PathQuery(keys, target, limits.build()), mode);
+        });
+    }
+
+    private NearestBanQuery readNearestBanQuery() throws IOException {
+        requireFirst("nearest_ban");
+        int outerFields = seenFields;
+        int outerLimit = enterMessage("nearest_ban");
+        var limits = SearchRequests.LimitsBuilder.createForCheck();
+        ReadMode mode = ReadMode.FRESH;
+        for (int field = nextField(); field != 0; field = nextField()) {
+            switch (field) {
+                case io.stitchgraph.schema.NearestBanQuery.LIMITS_FIELD_NUMBER -> readSearchLimits(limits);
+                case io.stitchgraph.schema.NearestBanQuery.MAX_LAG_MILLIS_FIELD_NUMBER ->
+                    mode = SearchRequests.createStaleMode("max_lag_millis", readVarint("max_lag_millis"));
+                default -> throw createUnknownFieldRefusal("nearest_ban");
+            }
+        }
+        input.popLimit(outerLimit);
+        seenFields = outerFields;
+        return limits.buildNearestBanQuery("nearest_ban.limits.max_degree", mode);
+    }
+
+    private void readSearchLimits(SearchRequests.LimitsBuilder limits) throws IOException {
+        requireFirst("limits");
+        int outerFields = seenFields;
+        int outerLimit = enterMessage("limits");
+        List<byte[]> types = new ArrayList<>();
+        for (int field = nextField(); field != 0; field = nextField()) {
+            switch (field) {
+                case SearchLimits.MAX_HOPS_FIELD_NUMBER -> limits.setMaxHops("max_hops", readVarint("max_hops"));
+                case SearchLimits.MAX_DEGREE_FIELD_NUMBER ->
+                    limits.setMaxDegree("max_degree", readVarint("max_degree"));
+                case SearchLimits.MAX_VISITED_FIELD_NUMBER ->
+                    limits.setMaxVisited("max_visited", readVarint("max_visited"));
+                case SearchLimits.EDGE_TYPES_FIELD_NUMBER -> {
+                    expectType(WIRETYPE_LENGTH_DELIMITED, "edge_types");
+                    checkCount("edge_types", types.size() + 1, 0, SearchRequests.MAX_EDGE_TYPE_COUNT);
+                    types.add(checkText(
+                            input.readByteArray(), KeyValidator.MAX_TYPE_BYTES, "edge_types", types.size(), ""));
+                }
+                default -> throw createUnknownFieldRefusal("limits");
+            }
+        }
+        limits.setEdgeTypes(types);
+        input.popLimit(outerLimit);
+        seenFields = outerFields;
     }
 
     private ReadMode readMode() throws IOException {

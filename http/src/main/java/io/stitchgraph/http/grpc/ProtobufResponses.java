@@ -4,12 +4,18 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.http.call.Read;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.GraphPath;
+import io.stitchgraph.protocol.api.NearestBan;
+import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.schema.BansWritten;
 import io.stitchgraph.schema.EdgesWritten;
@@ -23,9 +29,17 @@ import java.nio.ByteBuffer;
 final class ProtobufResponses {
     private ProtobufResponses() {}
 
-    static ByteBuf encodeEdgeWrite(long id, GraphRequests.EdgeWrite write, Components result) {
+    static ByteBuf encodeEdgeWrite(long id, GraphRequests.EdgeWrite write, CheckResult check) {
+        Components result = check.components();
         var written = EdgesWritten.newBuilder().setVersion(result.stamp().version());
-        result.nodes().forEach(node -> written.addComponents(convertNode(node)));
+        for (int index = 0; index < result.nodes().size(); index++) {
+            NodeState.Builder node = convertNode(result.nodes().get(index));
+            written.addComponents(
+                    check.nearestBans().isEmpty()
+                            ? node
+                            : node.setNearestBan(
+                                    convertNearestBan(check.nearestBans().get(index))));
+        }
         if (write.skippedIndexes() != null) {
             written.addAllSkippedEdges(write.skippedIndexes());
         }
@@ -64,6 +78,19 @@ final class ProtobufResponses {
         });
     }
 
+    static Read.Format<PathResult> createPathFormat(long id) {
+        return new Read.Format<>(_ -> 1, (result, lagMeter) -> {
+            var message = io.stitchgraph.schema.PathResult.newBuilder()
+                    .setPath(convertPath(result.path()))
+                    .setVersion(result.stamp().version());
+            long lagMillis = lagMeter.applyAsLong(result.stamp());
+            if (lagMillis != ReadStamp.NO_LAG) {
+                message.setLagMillis((int) lagMillis);
+            }
+            return encodeResponse(id, Response.newBuilder().setPathResult(message));
+        });
+    }
+
     static ByteBuf encodeError(long id, ApiException refusal) {
         return encodeResponse(
                 id,
@@ -89,11 +116,42 @@ final class ProtobufResponses {
         return Unpooled.wrappedBuffer(encodeMessage(response.setId(id).build()));
     }
 
-    private static NodeState convertNode(Components.NodeState node) {
+    private static NodeState.Builder convertNode(Components.NodeState node) {
         var state = NodeState.newBuilder()
                 .setBanned(node.banned())
                 .setSize(node.size())
                 .setBannedCount(node.bannedCount());
-        return (node.componentId() == null ? state : state.setComponentId(node.componentId())).build();
+        return node.componentId() == null ? state : state.setComponentId(node.componentId());
+    }
+
+    private static io.stitchgraph.schema.NearestBan.Builder convertNearestBan(NearestBan nearestBan) {
+        var message = io.stitchgraph.schema.NearestBan.newBuilder();
+        return switch (nearestBan) {
+            case NearestBan.Answer(GraphPath path, ReadStamp edgeStamp) ->
+                message.setPath(convertPath(path))
+                        .setEdgeVersion(edgeStamp.version())
+                        .setLagMillis((int) edgeStamp.lagMillis());
+            case NearestBan.Failure(ErrorCode code, String text) ->
+                message.setError(io.stitchgraph.schema.Error.newBuilder()
+                        .setCode(code.name())
+                        .setMessage(text));
+        };
+    }
+
+    private static io.stitchgraph.schema.Path.Builder convertPath(GraphPath path) {
+        var message = io.stitchgraph.schema.Path.newBuilder()
+                .setFound(path.isFound())
+                .setSkippedHubCount(path.skippedHubCount());
+        path.nodes().forEach(key -> message.addNodes(UnsafeByteOperations.unsafeWrap(key)));
+        for (VersionedEdge edge : path.edges()) {
+            var pathEdge = message.addEdgesBuilder()
+                    .setSource(UnsafeByteOperations.unsafeWrap(edge.edge().source()))
+                    .setTarget(UnsafeByteOperations.unsafeWrap(edge.edge().target()))
+                    .setType(UnsafeByteOperations.unsafeWrap(edge.edge().type()));
+            if (edge.version() != GraphPath.NO_VERSION) {
+                pathEdge.setVersion(edge.version());
+            }
+        }
+        return message;
     }
 }

@@ -99,6 +99,7 @@ final class StreamCall extends ApiCall {
             case Request.WRITE_BANS_FIELD_NUMBER -> Route.BANS;
             case Request.READ_CONNECTED_FIELD_NUMBER -> Route.CONNECTED;
             case Request.READ_COMPONENTS_FIELD_NUMBER -> Route.COMPONENTS;
+            case Request.FIND_PATH_FIELD_NUMBER -> Route.PATHS;
             default -> throw ApiException.createInvalidArgument("call is required");
         };
         stream.checkAccess(requireNonNull(route.role));
@@ -128,6 +129,10 @@ final class StreamCall extends ApiCall {
                         request::readComponentsRead,
                         read -> calls.readComponents(
                                 this, read.keys(), read.mode(), ProtobufResponses.createComponentsFormat(id)));
+            case PATHS -> {
+                ProtobufRequest.PathRead read = request.readPathRead();
+                calls.findPath(this, read.query(), read.mode(), ProtobufResponses.createPathFormat(id));
+            }
             default -> throw new IllegalStateException("route=" + route + " is not a call of the stream");
         }
     }
@@ -143,7 +148,8 @@ final class StreamCall extends ApiCall {
                 this,
                 write,
                 result -> encodeAndSend(
-                        result.nodes().size(), () -> ProtobufResponses.encodeEdgeWrite(id, write, result)));
+                        result.components().nodes().size(),
+                        () -> ProtobufResponses.encodeEdgeWrite(id, write, result)));
     }
 
     private void writeBans(GraphRequests.BanWrite write) {

@@ -13,6 +13,7 @@ public enum ApiError {
     PAYLOAD_TOO_LARGE(413),
     UNSUPPORTED_MEDIA_TYPE(415),
     MISDIRECTED_REQUEST(421),
+    LIMIT_EXCEEDED(422),
     RESOURCE_EXHAUSTED(429),
     INTERNAL(500),
     UNAVAILABLE(503),
@@ -30,6 +31,7 @@ public enum ApiError {
             case RESOURCE_EXHAUSTED -> RESOURCE_EXHAUSTED;
             case UNAVAILABLE -> UNAVAILABLE;
             case DEADLINE_EXCEEDED -> DEADLINE_EXCEEDED;
+            case LIMIT_EXCEEDED -> LIMIT_EXCEEDED;
         };
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.key.KeyValidator;
+import io.stitchgraph.protocol.api.NearestBanQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,11 +24,26 @@ public final class GraphRequests {
      * @param edges the edges to store, which are none if all were skipped
      * @param checkKeys null if the request has no check
      * @param skippedIndexes null without skipPlaceholders
+     * @param nearestBan null if the check does not search
      */
     public record EdgeWrite(
             List<Edge> edges,
             @Nullable List<byte[]> checkKeys,
-            @Nullable List<Integer> skippedIndexes) {}
+            @Nullable List<Integer> skippedIndexes,
+            @Nullable NearestBanQuery nearestBan) {
+        EdgeWrite(List<Edge> edges, @Nullable List<byte[]> checkKeys, @Nullable List<Integer> skippedIndexes) {
+            this(edges, checkKeys, skippedIndexes, null);
+        }
+
+        /** Returns this if query is null. Refuses a check that cannot search. */
+        public EdgeWrite withNearestBan(@Nullable NearestBanQuery query) {
+            if (query == null) {
+                return this;
+            }
+            SearchRequests.requireCheckKeys(checkKeys);
+            return new EdgeWrite(edges, checkKeys, skippedIndexes, query);
+        }
+    }
 
     /** A ban or unban. idempotencyKey is empty if there is none. */
     public record BanWrite(List<byte[]> keys, boolean banned, OptionalLong basedOnVersion, String idempotencyKey) {
@@ -52,18 +68,21 @@ public final class GraphRequests {
         List<Edge> edges = null;
         List<byte[]> checkKeys = null;
         Boolean skipPlaceholders = null;
+        NearestBanQuery nearestBan = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
                 case "edges" -> edges = reader.requireFirst(edges).readArray(1, MAX_ITEM_COUNT, this::parseEdge);
                 case "check" ->
                     checkKeys = reader.requireFirst(checkKeys).readArray(0, MAX_CHECK_COUNT, JsonReader::readKey);
+                case "nearestBan" -> nearestBan = SearchRequests.parseNearestBanQuery(reader.requireFirst(nearestBan));
                 case "skipPlaceholders" ->
                     skipPlaceholders = reader.requireFirst(skipPlaceholders).readBoolean();
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
-        return createEdgeWrite(reader.requireField("edges", edges), checkKeys, Boolean.TRUE.equals(skipPlaceholders));
+        return createEdgeWrite(reader.requireField("edges", edges), checkKeys, Boolean.TRUE.equals(skipPlaceholders))
+                .withNearestBan(nearestBan);
     }
 
     /** Applies the rules for placeholders to keys that are otherwise valid, or empty in an edge. */

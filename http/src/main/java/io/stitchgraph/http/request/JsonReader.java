@@ -151,6 +151,14 @@ public final class JsonReader {
         return parser.getLongValue();
     }
 
+    /** Returns -1 for anything but an integer that fits a long, so that the caller can refuse it with its own range. */
+    long readLongOrMinusOne() throws IOException {
+        return parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+                        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER
+                ? parser.getLongValue()
+                : -1;
+    }
+
     public int readNonNegativeInt() throws IOException {
         if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
                 || parser.getNumberType() != JsonParser.NumberType.INT

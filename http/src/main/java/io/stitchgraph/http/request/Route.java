@@ -26,6 +26,7 @@ public enum Route {
             "bannedOnly",
             "version",
             "maxLagMillis"),
+    PATHS("POST", "/v1/paths", Role.READ, "version", "maxLagMillis"),
     SUBGRAPH("GET", "/v1/subgraph", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     NEIGHBORS("GET", "/v1/neighbors", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     BAN_CHANGES("GET", "/v1/ban-changes", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
@@ -117,6 +118,7 @@ public enum Route {
         return this == MEMBERS
                 || this == SUBGRAPH
                 || this == NEIGHBORS
+                || this == PATHS
                 || this == BAN_CHANGES
                 || this == HUBS
                 || this == METRICS

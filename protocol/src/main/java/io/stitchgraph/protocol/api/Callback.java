@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.api;
 import io.stitchgraph.platform.TimedStep;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Receives either the complete result of a request or its failure. */
 public interface Callback<T> {
@@ -16,6 +17,32 @@ public interface Callback<T> {
     /** Returns whether the caller is known to expect no outcome any more. It still receives one. */
     default boolean isAbandoned() {
         return false;
+    }
+
+    /** Returns a callback that passes everything on to this one, and a result through mapper. */
+    default <S> Callback<S> mapResult(Function<S, T> mapper) {
+        Callback<T> next = this;
+        return new Callback<>() {
+            @Override
+            public void handleSuccess(S result) {
+                next.handleSuccess(mapper.apply(result));
+            }
+
+            @Override
+            public void handleFailure(ErrorCode code, String message) {
+                next.handleFailure(code, message);
+            }
+
+            @Override
+            public void handleStepEnd(TimedStep step, long durationNanos) {
+                next.handleStepEnd(step, durationNanos);
+            }
+
+            @Override
+            public boolean isAbandoned() {
+                return next.isAbandoned();
+            }
+        };
     }
 
     static <T> Callback<T> create(Consumer<T> onSuccess, BiConsumer<ErrorCode, String> onFailure) {

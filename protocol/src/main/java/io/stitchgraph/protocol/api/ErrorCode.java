@@ -5,5 +5,7 @@ public enum ErrorCode {
     INVALID_ARGUMENT,
     RESOURCE_EXHAUSTED,
     UNAVAILABLE,
-    DEADLINE_EXCEEDED
+    DEADLINE_EXCEEDED,
+    /** A search has reached more than its maxVisited nodes. */
+    LIMIT_EXCEEDED
 }

@@ -15,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 public interface GraphService {
     void writeEdges(List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback);
 
+    /** Like {@link #writeEdges}, and also searches from each of checkKeys. Without edges it is a fresh read. */
+    void writeEdgesAndSearch(
+            List<Edge> edges,
+            List<byte[]> checkKeys,
+            NearestBanQuery query,
+            long timeoutMillis,
+            Callback<CheckResult> callback);
+
     void writeBans(BanRequest request, long timeoutMillis, Callback<BanResult> callback);
 
     /** Creates those of 1 or more keys that are absent, without edges. The result is a version that has them all. */
@@ -23,6 +31,8 @@ public interface GraphService {
     void readConnected(byte[] first, byte[] second, ReadMode mode, long timeoutMillis, Callback<Connected> callback);
 
     void readComponents(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<Components> callback);
+
+    void findPath(PathQuery query, ReadMode mode, long timeoutMillis, Callback<PathResult> callback);
 
     void listMembers(ListingStart start, int limit, long timeoutMillis, Callback<Page<byte[]>> callback);
 

@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.BanStates;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.ErrorCode;
@@ -17,7 +18,10 @@ import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.Hubs;
 import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.NearestBanQuery;
 import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.PathQuery;
+import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RestoreStatus;
@@ -52,6 +56,7 @@ import io.stitchgraph.protocol.gateway.read.Read;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.gateway.read.SummaryRead;
 import io.stitchgraph.protocol.gateway.read.VersionCheck;
+import io.stitchgraph.protocol.gateway.search.Searches;
 import io.stitchgraph.protocol.gateway.upload.OperationCalls;
 import io.stitchgraph.protocol.gateway.upload.StageCalls;
 import io.stitchgraph.protocol.gateway.write.Writes;
@@ -108,6 +113,7 @@ public final class Gateway implements GraphService {
     private final Listings listings;
     private final HubFinder hubs;
     private final Writes writes;
+    private final Searches searches;
     private final StageCalls stageCalls;
     private final OperationCalls operations;
     private final Admission reads;
@@ -137,6 +143,7 @@ public final class Gateway implements GraphService {
         listings = new Listings(services);
         hubs = new HubFinder(services);
         writes = new Writes(services, administration::acceptsWrites);
+        searches = new Searches(services);
         stageCalls = new StageCalls(context, dispatcher);
         operations = new OperationCalls(services);
         reads = new Admission(context, "reads");
@@ -172,6 +179,7 @@ public final class Gateway implements GraphService {
         services.recentChanges().handleVersionUpdate(versionUpdate);
         services.blocks().handleVersionUpdate(versionUpdate.version(), versionUpdate.blockVersion());
         hubs.handleVersionUpdate(versionUpdate);
+        searches.handleVersionUpdate(versionUpdate);
     }
 
     public void handleDisconnect(int serverId) {
@@ -195,6 +203,21 @@ public final class Gateway implements GraphService {
     public void writeEdges(
             List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback) {
         writes.writeEdges(edges, checkKeys, timeoutMillis, callback);
+    }
+
+    @Override
+    public void writeEdgesAndSearch(
+            List<Edge> edges,
+            List<byte[]> checkKeys,
+            NearestBanQuery query,
+            long timeoutMillis,
+            Callback<CheckResult> callback) {
+        Callback<Components> onChecked = searches.addSearches(edges, checkKeys, query, timeoutMillis, callback);
+        if (edges.isEmpty()) {
+            readComponents(checkKeys, ReadMode.FRESH, timeoutMillis, onChecked);
+        } else {
+            writeEdges(edges, checkKeys, timeoutMillis, onChecked);
+        }
     }
 
     @Override
@@ -236,6 +259,11 @@ public final class Gateway implements GraphService {
                         Admission.computeCost(keys.size(), Admission.countKeyBytes(keys), MAX_READ_COST, byteLimit),
                         MAX_READ_COST,
                         timeoutMillis);
+    }
+
+    @Override
+    public void findPath(PathQuery query, ReadMode mode, long timeoutMillis, Callback<PathResult> callback) {
+        searches.findPath(query, mode, timeoutMillis, callback);
     }
 
     @Override

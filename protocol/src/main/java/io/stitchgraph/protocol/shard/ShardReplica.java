@@ -17,6 +17,7 @@ import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -289,6 +290,7 @@ public final class ShardReplica implements StateMachine {
             case GroupRequest.FindBanDecisions search -> reader.handleBanSearch(caller, search);
             case GroupRequest.Scan scan when scan.isSalvage() -> handleSalvageScan(caller, scan);
             case GroupRequest.Scan scan -> scanner.handleScan(caller, scan);
+            case NeighborhoodRequest request -> scanner.handleNeighborhoods(caller, request);
             case GroupRequest.Append append -> runAsLeader(caller, leader -> leader.handleAppend(caller, append));
             case StageRequest call ->
                 runAsLeader(caller, leader -> leader.getStages().handleCall(caller, call));

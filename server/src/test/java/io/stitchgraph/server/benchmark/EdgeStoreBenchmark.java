@@ -295,21 +295,25 @@ public final class EdgeStoreBenchmark {
                 _ -> this.<Long>awaitCall(onDone -> {
                     List<byte[]> keys = List.of(nextKey.get());
                     long startNanos = System.nanoTime();
-                    store.readNeighborhoods(
-                            keys, version, MAX_DEGREE, 1, _ -> onDone.accept(System.nanoTime() - startNanos));
+                    readNeighborhoods(keys, _ -> onDone.accept(System.nanoTime() - startNanos));
                 }));
         Arrays.sort(nanos);
         List<byte[]> keys = callOnLoop(
                 () -> Stream.generate(nextKey).limit(EdgeStore.MAX_SOURCE_COUNT).toList());
         long startNanos = System.nanoTime();
-        this.<List<Neighborhood>>awaitCall(
-                onDone -> store.readNeighborhoods(keys, version, MAX_DEGREE, Integer.MAX_VALUE, onDone));
+        this.<ByteWriter>awaitCall(onDone -> readNeighborhoods(keys, onDone));
         System.out.printf(
                 "read of %s: p50=%.0f p99=%.0f us, in a batch %.1f us%n",
                 name,
                 nanos[READ_COUNT / 2] / 1e3,
                 nanos[READ_COUNT * 99 / 100] / 1e3,
                 (System.nanoTime() - startNanos) / 1e3 / keys.size());
+    }
+
+    private void readNeighborhoods(List<byte[]> keys, Consumer<ByteWriter> callback) {
+        var requests = new ByteWriter();
+        keys.forEach(key -> Neighborhood.writeRequest(key, MAX_DEGREE, Integer.MAX_VALUE, new byte[0], requests));
+        store.readNeighborhoods(new ByteReader(requests.toByteArray()), version, true, Integer.MAX_VALUE, callback);
     }
 
     private void measureScans() {

@@ -4,6 +4,8 @@ import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
@@ -302,24 +304,21 @@ public final class EdgeStore implements AutoCloseable {
     }
 
     /**
-     * Reads the edges that start or end at each of at most {@link #MAX_SOURCE_COUNT} nodes. It stops reading a node at its
-     * first edge beyond maxDegree.
+     * Answers a sequence of {@link Neighborhood#writeRequest}. It stops reading a node at its first edge beyond maxDegree.
      *
-     * @param maxEdgeCount the read ends after the node with which its result reaches this many edges
-     * @param callback receives the neighborhoods of a prefix of keys, or null as for {@link #scanEdges}
+     * @param isUrgent true for the search of a check, which waits for no other kind of read
+     * @param maxResultBytes the read ends after the node with which its result reaches this size
+     * @param callback receives the encoded {@link Neighborhood}s of a prefix of requests, or null as for {@link #scanEdges}
      */
     public void readNeighborhoods(
-            List<byte[]> keys,
+            ByteReader requests,
             long version,
-            int maxDegree,
-            int maxEdgeCount,
-            Consumer<@Nullable List<Neighborhood>> callback) {
-        if (maxDegree < 0 || maxEdgeCount < 1) {
-            throw new IllegalArgumentException("maxDegree=%d must be at least 0, and maxEdgeCount=%d at least 1"
-                    .formatted(maxDegree, maxEdgeCount));
-        }
+            boolean isUrgent,
+            int maxResultBytes,
+            Consumer<@Nullable ByteWriter> callback) {
         submitStep(
-                new NeighborhoodQuery(copyKeys(keys), maxDegree, maxEdgeCount, /* copiesEdges= */ true),
+                isUrgent ? context.searchWorker : context.readWorker,
+                new NeighborhoodQuery(requests, maxResultBytes),
                 version,
                 callback);
     }
@@ -334,11 +333,18 @@ public final class EdgeStore implements AutoCloseable {
 
     /** Passes the number of distinct edges that start or end at the node with key, or null as for {@link #scanEdges}. */
     public void countEdges(byte[] key, long version, Consumer<@Nullable Long> callback) {
-        submitStep(
-                new NeighborhoodQuery(List.of(key), Long.MAX_VALUE, Long.MAX_VALUE, /* copiesEdges= */ false),
+        var request = new ByteWriter();
+        Neighborhood.writeRequest(key, Neighborhood.NO_MAX_DEGREE, 0, EdgeView.EMPTY, request);
+        readNeighborhoods(
+                new ByteReader(request.toByteArray()),
                 version,
+                /* isUrgent= */ false,
+                Integer.MAX_VALUE,
                 result -> callback.accept(
-                        result == null ? null : result.getFirst().degree()));
+                        result == null
+                                ? null
+                                : Neighborhood.decode(new ByteReader(result.toByteArray()))
+                                        .degree()));
     }
 
     /**
@@ -464,14 +470,15 @@ public final class EdgeStore implements AutoCloseable {
                 () -> callback.accept(null));
     }
 
-    private void submitStep(NeighborhoodQuery query, long version, Consumer<@Nullable List<Neighborhood>> callback) {
-        this.<@Nullable List<Neighborhood>>submitRead(
-                context.readWorker,
+    private void submitStep(
+            Executor worker, NeighborhoodQuery query, long version, Consumer<@Nullable ByteWriter> callback) {
+        this.<@Nullable ByteWriter>submitRead(
+                worker,
                 () -> createKeySource(version),
                 source -> query.readStep(source, context.limits.maxReadCost()),
                 result -> {
                     if (result == null) {
-                        submitStep(query, version, callback);
+                        submitStep(worker, query, version, callback);
                     } else {
                         callback.accept(result);
                     }

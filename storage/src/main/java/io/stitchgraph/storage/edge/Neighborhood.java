@@ -1,12 +1,33 @@
 package io.stitchgraph.storage.edge;
 
-import io.stitchgraph.core.VersionedEdge;
-import java.util.List;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 
 /**
- * What a read with a degree cap has found of one node.
+ * A page of the edges of one node in both directions, in an order that depends only on the edges.
  *
- * @param degree the number of the node's distinct edges in both directions, or the cap plus 1 if it has more than the cap
- * @param edges those edges, in an order that depends only on them, or none if the node has more than the cap
+ * @param degree the number of the node's distinct edges from the request's position on, or maxDegree + 1 if there are more.
+ *     With {@link #NO_MAX_DEGREE} it counts only the page.
+ * @param entries a sequence of {@link NeighborEntry}, which is empty if degree exceeds maxDegree
+ * @param nextPosition the position of the next page, or empty if there is none
  */
-public record Neighborhood(long degree, List<VersionedEdge> edges) {}
+public record Neighborhood(long degree, ByteReader entries, byte[] nextPosition) {
+    public static final long NO_MAX_DEGREE = Long.MAX_VALUE;
+
+    /**
+     * Appends the request for one node to those of {@link EdgeStore#readNeighborhoods}.
+     *
+     * @param pageBytes the page ends with the entry that reaches this size. With 0 only the degree is read.
+     * @param position empty, or the nextPosition of the previous page
+     */
+    public static void writeRequest(byte[] key, long maxDegree, int pageBytes, byte[] position, ByteWriter requests) {
+        requests.writeBytes(key)
+                .writeVarint(maxDegree == NO_MAX_DEGREE ? 0 : maxDegree + 1)
+                .writeVarint(pageBytes)
+                .writeBytes(position);
+    }
+
+    public static Neighborhood decode(ByteReader reader) {
+        return new Neighborhood(reader.readVarint(), reader.readSlice(), reader.readBytes());
+    }
+}

@@ -1,58 +1,74 @@
 package io.stitchgraph.storage.edge;
 
-import io.stitchgraph.core.VersionedEdge;
-import java.util.ArrayList;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the neighborhoods of some nodes, in steps of bounded work. Each step is a worker task with the runs of its own
- * moment, so a long count pins no files and lets other reads pass.
+ * Answers a sequence of {@link Neighborhood#writeRequest}, in steps of bounded work and without an object for each edge.
+ * Each step is a worker task with the runs of its own moment, so a long count pins no files and lets other reads pass.
  */
 final class NeighborhoodQuery {
-    private final List<byte[]> keys;
-    private final long maxDegree;
-    private final long maxEdgeCount;
-    private final boolean copiesEdges;
-    private final List<Neighborhood> neighborhoods = new ArrayList<>();
-    private long edgeCount;
+    private final ByteReader requests;
+    private final int maxResultBytes;
+    private final ByteWriter results;
     private int remainingCost;
 
-    // The progress in the next node.
-    private @Nullable EdgeView position;
-    private List<VersionedEdge> edges = new ArrayList<>();
+    // The request in progress.
+    private final ByteWriter page = new ByteWriter(512);
+    private byte[] key = EdgeView.EMPTY;
+    private int sourceHash;
+    private long maxDegree;
+    private int pageBytes;
     private long degree;
+    private byte[] nextPagePosition = EdgeView.EMPTY;
 
-    NeighborhoodQuery(List<byte[]> keys, long maxDegree, long maxEdgeCount, boolean copiesEdges) {
-        this.keys = keys;
-        this.maxDegree = maxDegree;
-        this.maxEdgeCount = maxEdgeCount;
-        this.copiesEdges = copiesEdges;
+    /** Where the request in progress continues, or null between two requests. */
+    private @Nullable EdgeView position;
+
+    NeighborhoodQuery(ByteReader requests, int maxResultBytes) {
+        this.requests = requests;
+        this.maxResultBytes = maxResultBytes;
+        results = new ByteWriter(4 * requests.getRemaining());
     }
 
-    /** Examines up to maxCost entries. Returns the result, or null if another step must follow. */
+    /** Examines up to maxCost entries. Returns the results, or null if another step must follow. */
     @Nullable
-    List<Neighborhood> readStep(EdgeSource source, int maxCost) {
+    ByteWriter readStep(EdgeSource source, int maxCost) {
         remainingCost = maxCost;
         var seeker = new SourceSeeker(source);
-        while (neighborhoods.size() < keys.size() && edgeCount < maxEdgeCount) {
-            if (!readNode(source, seeker, keys.get(neighborhoods.size()))) {
+        while (position != null || (requests.hasRemaining() && results.getLength() < maxResultBytes)) {
+            if (!readNode(source, seeker, position == null ? startRequest(source.partitioner()) : position)) {
                 return null;
             }
-            neighborhoods.add(new Neighborhood(degree, degree > maxDegree ? List.of() : edges));
-            edgeCount += neighborhoods.getLast().edges().size();
+            boolean isHub = degree > maxDegree;
+            results.writeVarint(degree)
+                    .writeBytes(page.getArray(), 0, isHub ? 0 : page.getLength())
+                    .writeBytes(isHub ? EdgeView.EMPTY : nextPagePosition);
             position = null;
-            edges = new ArrayList<>();
-            degree = 0;
         }
-        return neighborhoods;
+        return results;
+    }
+
+    /** Returns the request's first position. */
+    private EdgeView startRequest(Partitioner partitioner) {
+        key = requests.readBytes();
+        sourceHash = EdgeView.getSourceHash(partitioner.hashKey(key));
+        long degreeBound = requests.readVarint();
+        maxDegree = degreeBound == 0 ? Neighborhood.NO_MAX_DEGREE : degreeBound - 1;
+        pageBytes = requests.readVarint32();
+        degree = 0;
+        page.truncate(0);
+        nextPagePosition = EdgeView.EMPTY;
+        byte[] start = requests.readBytes();
+        return start.length == 0 ? EdgeView.createLowerBound(sourceHash) : Positions.decodePosition(start);
     }
 
     /** Returns false if the step has ended first. */
-    private boolean readNode(EdgeSource source, SourceSeeker seeker, byte[] key) {
-        int sourceHash = EdgeView.getSourceHash(source.partitioner().hashKey(key));
-        MergeIterator entries =
-                seeker.openEntries(position == null ? EdgeView.createLowerBound(sourceHash) : position, List.of(key));
+    private boolean readNode(EdgeSource source, SourceSeeker seeker, EdgeView start) {
+        MergeIterator entries = seeker.openEntries(start, List.of(key));
         while (degree <= maxDegree) {
             EdgeView entry = entries.readNextEdge();
             if (entry == null || EdgeView.getSourceHash(entry.sortKey) != sourceHash) {
@@ -64,9 +80,18 @@ final class NeighborhoodQuery {
             }
             long firstVersion =
                     entry.hasSource(key, 0, key.length) ? source.findFirstVersion(entry) : EdgeHistory.ABSENT;
-            if (firstVersion != EdgeHistory.ABSENT && ++degree <= maxDegree && copiesEdges) {
-                edges.add(new VersionedEdge(entry.copyEdge(), firstVersion));
+            if (firstVersion == EdgeHistory.ABSENT) {
+                continue;
             }
+            if (page.getLength() < pageBytes) {
+                NeighborEntry.writeEntry(entry, firstVersion, page);
+            } else if (pageBytes > 0 && nextPagePosition.length == 0) {
+                nextPagePosition = Positions.encodePosition(entry);
+                if (maxDegree == Neighborhood.NO_MAX_DEGREE) {
+                    break;
+                }
+            }
+            degree++;
         }
         return true;
     }

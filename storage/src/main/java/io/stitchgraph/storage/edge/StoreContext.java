@@ -27,6 +27,8 @@ final class StoreContext {
     final MergePolicy mergePolicy;
     final RepeatRate repeatRate = new RepeatRate();
     final Executor readWorker;
+    /** Reads the neighborhoods of checks, which must not wait for listings or for large searches. */
+    final Executor searchWorker;
     /** Searches repeats, which must not wait for reads. */
     final Executor repeatWorker;
     /** Foreground, because reads must sort whatever this worker has not sorted yet. */
@@ -58,6 +60,7 @@ final class StoreContext {
         cacheBudget = platform.cacheBudget();
         mergePolicy = new MergePolicy(limits, /* isStage= */ false);
         readWorker = loop.createWorker(WorkerKind.FOREGROUND);
+        searchWorker = loop.createWorker(WorkerKind.FOREGROUND);
         repeatWorker = loop.createWorker(WorkerKind.FOREGROUND);
         sortWorker = loop.createWorker(WorkerKind.FOREGROUND);
         flushWorker = loop.createWorker(WorkerKind.BACKGROUND);
@@ -84,6 +87,7 @@ final class StoreContext {
         Runnable submitTask = () -> mergeWorker.execute(task);
         Runnable awaitFlushWorker = () -> flushWorker.execute(() -> loop.execute(submitTask));
         Runnable awaitRepeatWorker = () -> repeatWorker.execute(() -> loop.execute(awaitFlushWorker));
-        readWorker.execute(() -> loop.execute(awaitRepeatWorker));
+        Runnable awaitSearchWorker = () -> searchWorker.execute(() -> loop.execute(awaitRepeatWorker));
+        readWorker.execute(() -> loop.execute(awaitSearchWorker));
     }
 }

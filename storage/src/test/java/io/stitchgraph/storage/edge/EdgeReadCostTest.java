@@ -162,12 +162,13 @@ class EdgeReadCostTest {
                 .toList();
     }
 
-    private Neighborhood readNode(String key, long version) {
-        return fixture.readNeighborhoods(List.of(key), version, MAX_DEGREE, 1).getFirst();
+    private StoreFixture.Neighbors readNode(String key, long version) {
+        return fixture.readNeighborhoods(List.of(key), version, MAX_DEGREE, Integer.MAX_VALUE, 1)
+                .getFirst();
     }
 
     private void assertIsAboveCap(String key, long version) {
-        assertThat(readNode(key, version)).isEqualTo(new Neighborhood(MAX_DEGREE + 1, List.of()));
+        assertThat(readNode(key, version)).isEqualTo(new StoreFixture.Neighbors(MAX_DEGREE + 1, List.of()));
     }
 
     private void loadFilters() {

@@ -212,10 +212,9 @@ class EdgeStoreGraphTest {
 
     private void assertNeighborhoods(List<String> keys, long readVersion, List<Row> allRows) {
         int maxDegree = random.nextInt(1 + random.nextInt(150));
-        int maxEdgeCount = 1 + random.nextInt(200);
-        List<Neighborhood> neighborhoods = fixture.readNeighborhoods(keys, readVersion, maxDegree, maxEdgeCount);
-        int index = 0;
-        for (int edgeCount = 0; index < keys.size() && edgeCount < maxEdgeCount; index++) {
+        List<StoreFixture.Neighbors> neighborhoods = fixture.readNeighborhoods(
+                keys, readVersion, maxDegree, 1 + random.nextInt(1000), 1 + random.nextInt(4000));
+        for (int index = 0; index < keys.size(); index++) {
             String key = keys.get(index);
             List<Row> expected = allRows.stream()
                     .filter(row -> row.edge().source().equals(key)
@@ -224,13 +223,10 @@ class EdgeStoreGraphTest {
             List<Row> pagedRows = fixture.listNeighbors(key, readVersion, 1 + random.nextInt(30));
             assertRows(pagedRows, expected);
             assertThat(fixture.countEdges(key, readVersion)).isEqualTo(expected.size());
-            Neighborhood actual = neighborhoods.get(index);
+            StoreFixture.Neighbors actual = neighborhoods.get(index);
             assertThat(actual.degree()).isEqualTo(Math.min(expected.size(), maxDegree + 1));
-            assertThat(actual.edges().stream().map(Row::of).toList())
-                    .isEqualTo(expected.size() > maxDegree ? List.of() : pagedRows);
-            edgeCount += actual.edges().size();
+            assertThat(actual.edges()).isEqualTo(expected.size() > maxDegree ? List.of() : pagedRows);
         }
-        assertThat(neighborhoods).hasSize(index);
     }
 
     private static void assertRows(List<Row> actual, List<Row> expected) {

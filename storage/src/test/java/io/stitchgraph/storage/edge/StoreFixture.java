@@ -7,6 +7,7 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CacheBudget;
 import io.stitchgraph.platform.Directory;
@@ -189,10 +190,44 @@ final class StoreFixture {
         return rows;
     }
 
-    List<Neighborhood> readNeighborhoods(List<String> keys, long version, int maxDegree, int maxEdgeCount) {
-        List<byte[]> encodedKeys = keys.stream().map(key -> key.getBytes(UTF_8)).toList();
-        return awaitResult(
-                callback -> store.readNeighborhoods(encodedKeys, version, maxDegree, maxEdgeCount, callback));
+    /** A node's degree under a cap, and the edges of all of its pages. */
+    record Neighbors(long degree, List<Row> edges) {}
+
+    /** Reads the first pages of keys in as few calls as maxResultBytes allows, and then each further page. */
+    List<Neighbors> readNeighborhoods(
+            List<String> keys, long version, int maxDegree, int pageBytes, int maxResultBytes) {
+        List<Neighbors> results = new ArrayList<>();
+        while (results.size() < keys.size()) {
+            var requests = new ByteWriter();
+            for (String key : keys.subList(results.size(), keys.size())) {
+                Neighborhood.writeRequest(key.getBytes(UTF_8), maxDegree, pageBytes, new byte[0], requests);
+            }
+            for (ByteReader pages = readPages(requests, version, maxResultBytes); pages.hasRemaining(); ) {
+                Neighborhood page = Neighborhood.decode(pages);
+                byte[] key = keys.get(results.size()).getBytes(UTF_8);
+                results.add(new Neighbors(page.degree(), listPages(key, page, version, pageBytes)));
+            }
+        }
+        return results;
+    }
+
+    private List<Row> listPages(byte[] key, Neighborhood page, long version, int pageBytes) {
+        List<Row> rows = new ArrayList<>();
+        while (page.entries().hasRemaining()) {
+            rows.add(Row.of(new NeighborEntry().readEntry(page.entries()).copyEdge(key)));
+        }
+        if (page.nextPosition().length > 0) {
+            var request = new ByteWriter();
+            Neighborhood.writeRequest(key, Neighborhood.NO_MAX_DEGREE, pageBytes, page.nextPosition(), request);
+            rows.addAll(listPages(key, Neighborhood.decode(readPages(request, version, 1)), version, pageBytes));
+        }
+        return rows;
+    }
+
+    private ByteReader readPages(ByteWriter requests, long version, int maxResultBytes) {
+        ByteWriter pages = awaitResult(callback -> store.readNeighborhoods(
+                new ByteReader(requests.toByteArray()), version, true, maxResultBytes, callback));
+        return new ByteReader(pages.toByteArray());
     }
 
     Long countEdges(String key, long version) {

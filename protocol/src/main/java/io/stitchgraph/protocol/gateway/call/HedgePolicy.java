@@ -4,6 +4,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.StageRequest;
 
 /** Decides how long a call waits before its next attempt, from the latency of earlier calls. Owned by the event loop. */
@@ -40,8 +41,10 @@ public final class HedgePolicy {
             // In a bulk load every append takes longer than SLOW_OPERATION_NANOS, and a retry carries all its edges.
             return Math.max(SLOW_OPERATION_NANOS, appendLatency.getHedgeNanos());
         }
-        if (attemptCount == 0 && groupRequest instanceof GroupRequest.Scan scan && scan.listsMembers()) {
-            // A page waits for the slowest of many scans.
+        if (attemptCount == 0
+                && ((groupRequest instanceof GroupRequest.Scan scan && scan.listsMembers())
+                        || (groupRequest instanceof NeighborhoodRequest request && request.isUrgent()))) {
+            // A page, or a level of a search, waits for the slowest of many calls.
             return Math.min(SLOW_OPERATION_NANOS, lookupLatency.getHedgeNanos() + MEMBER_SCAN_NANOS);
         }
         return computeSlowNanos(groupRequest);

@@ -49,7 +49,7 @@ public final class NodeReader implements Lookups.Listener {
         nodes = new LookupResult[keys.size()];
     }
 
-    void startEarly() {
+    public void startEarly() {
         hasStartedEarly = true;
         for (int index = 0; index < keys.size(); index++) {
             findNode(index, Lookups.At.ANY_VERSION);
@@ -80,6 +80,10 @@ public final class NodeReader implements Lookups.Listener {
 
     public long getLabel(int index) {
         return nodes[index].label;
+    }
+
+    public boolean isBanned(int index) {
+        return nodes[index].banned;
     }
 
     public @Nullable Summary getSummary(int index) {

@@ -95,6 +95,7 @@ final class EdgeWrite extends Request<Components> {
     private final StepTimer<Components> timer;
     private final List<Edge> edges;
     private final List<byte[]> checkKeys;
+    private final @Nullable WriteObserver observer;
     private final WriteKeys keys;
     private final NodeReader check;
     /** The edges of this round. Once they are appended, it collects those that expire. */
@@ -119,6 +120,7 @@ final class EdgeWrite extends Request<Components> {
         this.appends = appends;
         this.edges = edges;
         this.checkKeys = checkKeys;
+        observer = callback instanceof WriteObserver writeObserver ? writeObserver : null;
         keys = new WriteKeys(services.context().partitioner(), edges, checkKeys);
         roundEdges = new IntArrayList(edges.size());
         check = new NodeReader(services, this, checkKeys, NodeReader.Purpose.COUNTS);
@@ -168,6 +170,9 @@ final class EdgeWrite extends Request<Components> {
             return;
         }
         hasStartedCheck = true;
+        if (observer != null && Objects.requireNonNull(resolution).mayReachBan()) {
+            observer.handlePossibleBan();
+        }
         for (int position = 0; position < checkKeys.size(); position++) {
             int key = keys.getCheckKey(position);
             LookupResult facts = Objects.requireNonNull(resolution).copyCheckFacts(key);

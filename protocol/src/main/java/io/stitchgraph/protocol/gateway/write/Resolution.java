@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.gateway.write;
 
+import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.protocol.cluster.Counter;
@@ -105,6 +106,23 @@ final class Resolution implements Lookups.Listener {
         return fact != null && fact.summary != null
                 ? node.copyWithSummary(fact.summary, fact.version)
                 : node.copyWithSummary(null, node.version);
+    }
+
+    /** Returns true if a key is banned, or in a component whose summary, as far as it is at hand, has a ban. */
+    boolean mayReachBan() {
+        for (LookupResult node : nodes) {
+            if (node == null || node.label == Labels.NONE) {
+                continue;
+            }
+            SummaryFact fact = summariesByLabel.get(node.label);
+            boolean hasBan = (fact != null && fact.summary != null)
+                    ? fact.summary.bannedCount() > 0
+                    : services.heavyCache().isHeavy(node.label);
+            if (node.banned || hasBan) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.SalvagedWrites;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
 import io.stitchgraph.protocol.shard.log.ShardLog;
@@ -31,11 +32,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers the scans of listings and exports on any replica, once it has applied their version and stored that version's
+ * Answers the scans of listings, exports and searches on any replica, once it has applied their version and stored that version's
  * edges. It refuses whenever the {@link ShardReader} does. Owned by the event loop.
  */
 public final class ShardScanner {
     private static final int MAX_RUNNING_SCANS = 1024;
+    private static final int MAX_NEIGHBORHOOD_BYTES = 256 << 10;
 
     private final ServerContext context;
     private final ShardReader reader;
@@ -67,17 +69,40 @@ public final class ShardScanner {
                 || scan.kind() == GroupRequest.Scan.Kind.BARE_NODES
                 || scan.kind() == GroupRequest.Scan.Kind.NEIGHBORS
                 || scan.kind() == GroupRequest.Scan.Kind.HUBS;
-        boolean hasVersion = follower.hasApplied(scan.version());
+        runWhenReadable(caller, scan.version(), readsEdges, () -> runScan(caller, scan));
+    }
+
+    public void handleNeighborhoods(Caller caller, NeighborhoodRequest request) {
+        Runnable read = () -> log.getEdgeStore()
+                .readNeighborhoods(
+                        request.requests().openReader(),
+                        request.version(),
+                        request.isUrgent(),
+                        MAX_NEIGHBORHOOD_BYTES,
+                        result -> sendPayload(caller, result == null ? null : Bytes.wrap(result)));
+        runWhenReadable(
+                caller,
+                request.version(),
+                /* readsEdges= */ true,
+                () -> {
+                    if (startScan(caller, request.version())) {
+                        runWithReverseEntries(caller, read);
+                    }
+                });
+    }
+
+    private void runWhenReadable(Caller caller, long version, boolean readsEdges, Runnable task) {
+        boolean hasVersion = follower.hasApplied(version);
         if (!reader.isServing() || (follower.isBehind() && !hasVersion)) {
             ShardReader.refuse(caller);
         } else if (!hasVersion) {
-            follower.waitForVersion(scan.version(), () -> handleScan(caller, scan));
-        } else if (readsEdges && !hasCommittedLoads(scan.version())) {
+            follower.waitForVersion(version, () -> runWhenReadable(caller, version, readsEdges, task));
+        } else if (readsEdges && !hasCommittedLoads(version)) {
             ShardReader.refuse(caller);
         } else if (readsEdges) {
-            barrier.runWhenStored(caller, scan.version(), () -> runScan(caller, scan));
+            barrier.runWhenStored(caller, version, task);
         } else {
-            runScan(caller, scan);
+            task.run();
         }
     }
 
@@ -97,17 +122,22 @@ public final class ShardScanner {
         return activation == null || activation.version() > version;
     }
 
-    private void runScan(Caller caller, GroupRequest.Scan scan) {
-        if (!reader.isServing() || !follower.hasApplied(scan.version())) {
+    /** Returns false if it has answered instead. */
+    private boolean startScan(Caller caller, long version) {
+        if (!reader.isServing() || !follower.hasApplied(version)) {
             ShardReader.refuse(caller);
-            return;
-        }
-        if (runningScans.size() == MAX_RUNNING_SCANS && !runningScans.contains(caller)) {
+        } else if (runningScans.size() == MAX_RUNNING_SCANS && !runningScans.contains(caller)) {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
-            return;
-        }
-        if (!runningScans.add(caller)) {
+        } else if (!runningScans.add(caller)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        } else {
+            return true;
+        }
+        return false;
+    }
+
+    private void runScan(Caller caller, GroupRequest.Scan scan) {
+        if (!startScan(caller, scan.version())) {
             return;
         }
         if (scan.kind() == GroupRequest.Scan.Kind.SUMMARY) {
@@ -232,7 +262,7 @@ public final class ShardScanner {
         if (upgradeVersion == 0 || log.getBackfill().isComplete(shardCount)) {
             scan.run();
         } else if (upgradeVersion == ClusterView.UNKNOWN_VERSION) {
-            sendSlice(caller, null, VersionedEdge::encode);
+            sendPayload(caller, null);
         } else {
             runningScans.remove(caller);
             String reason =
@@ -249,11 +279,16 @@ public final class ShardScanner {
     }
 
     private <T> void sendSlice(Caller caller, @Nullable Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {
+        sendPayload(caller, slice == null ? null : GroupRequest.Scan.encodeSlice(slice, encoder));
+    }
+
+    /** Refuses if payload is null. */
+    private void sendPayload(Caller caller, @Nullable Bytes payload) {
         runningScans.remove(caller);
-        if (slice == null) {
+        if (payload == null) {
             ShardReader.refuse(caller);
         } else {
-            caller.sendResult(0, GroupRequest.Scan.encodeSlice(slice, encoder));
+            caller.sendResult(0, payload);
         }
     }
 }

@@ -1,0 +1,150 @@
+package io.stitchgraph.client;
+
+import com.google.protobuf.ByteString;
+import io.stitchgraph.schema.Response;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that search, each with its form in both protocols. Their lists are immutable. */
+final class SearchOperations {
+    private SearchOperations() {}
+
+    /** Searches a banned node if target is null. */
+    record FindPath(List<String> nodes, @Nullable String target, SearchOptions options, ReadMode mode)
+            implements StreamOperation<PathResult> {
+        @Override
+        public String getName() {
+            return target == null ? "findPathToBan" : "findPath";
+        }
+
+        @Override
+        public Request.Kind getKind() {
+            return Request.Kind.READ;
+        }
+
+        @Override
+        public Request encodeRequest() {
+            byte[] body = RequestEncoder.encodeObject(json -> {
+                RequestEncoder.writeStrings(json, "nodes", nodes);
+                if (target != null) {
+                    json.writeStringField("target", target);
+                }
+                SearchCodec.writeOptionFields(json, options);
+            });
+            return Request.createPost(getKind(), RequestEncoder.appendReadMode("/v1/paths", mode), body);
+        }
+
+        @Override
+        public PathResult decodeBody(Call.Body body) {
+            JsonObject json = JsonObject.parse(body.bytes());
+            return new PathResult(
+                    SearchCodec.decodePath(json), json.getLong("version"), ResponseDecoder.getLagMillis(json));
+        }
+
+        @Override
+        public boolean isStreamable() {
+            return nodes.size() <= Operations.MAX_STREAMED_ITEMS
+                    && MessageCodec.isEncodable(nodes)
+                    && (target == null || MessageCodec.isEncodable(target))
+                    && MessageCodec.isEncodable(mode)
+                    && SearchCodec.isEncodable(options);
+        }
+
+        @Override
+        public @Nullable String findRoutingKey() {
+            return nodes.isEmpty() ? null : nodes.get(0);
+        }
+
+        @Override
+        public io.stitchgraph.schema.Request.Builder encodeMessage() {
+            var message = io.stitchgraph.schema.FindPath.newBuilder()
+                    .addAllNodes(MessageCodec.encodeKeys(nodes))
+                    .setLimits(SearchCodec.encodeOptions(options))
+                    .setMode(MessageCodec.encodeMode(mode));
+            if (target != null) {
+                message.setTarget(ByteString.copyFromUtf8(target));
+            }
+            return io.stitchgraph.schema.Request.newBuilder().setFindPath(message);
+        }
+
+        @Override
+        public PathResult decodeMessage(Response response) {
+            MessageCodec.requireResult(response, Response.ResultCase.PATH_RESULT);
+            var result = response.getPathResult();
+            return new PathResult(SearchCodec.decodePath(result.getPath()), result.getVersion(), result.getLagMillis());
+        }
+    }
+
+    /** Adds the search of the nearest ban to write. */
+    record WriteAndSearch(Operations.WriteEdges<EdgeWriteResult> write, SearchOptions options, ReadMode edgeMode)
+            implements StreamOperation<CheckResult> {
+        @Override
+        public String getName() {
+            return write.getName();
+        }
+
+        @Override
+        public Request.Kind getKind() {
+            return write.getKind();
+        }
+
+        @Override
+        public Request encodeRequest() {
+            if (edgeMode instanceof ReadMode.Pinned) {
+                throw new StitchgraphException(ErrorCode.INVALID_ARGUMENT, "edgeMode must be fresh or stale");
+            }
+            return write.encodeRequest(json -> {
+                json.writeObjectFieldStart("nearestBan");
+                SearchCodec.writeOptionFields(json, options);
+                if (edgeMode instanceof ReadMode.Stale stale) {
+                    json.writeNumberField("maxLagMillis", stale.maxLagMillis());
+                }
+                json.writeEndObject();
+            });
+        }
+
+        @Override
+        public CheckResult decodeBody(Call.Body body) {
+            JsonObject json = JsonObject.parse(body.bytes());
+            return createResult(write.decodeJson(json), json.getObjects("components", SearchCodec::decodeNearestBan));
+        }
+
+        @Override
+        public boolean isStreamable() {
+            return write.isStreamable()
+                    && SearchCodec.isEncodable(options)
+                    && MessageCodec.isEncodable(edgeMode)
+                    && !(edgeMode instanceof ReadMode.Pinned);
+        }
+
+        @Override
+        public @Nullable String findRoutingKey() {
+            return write.findRoutingKey();
+        }
+
+        @Override
+        public io.stitchgraph.schema.Request.Builder encodeMessage() {
+            var query =
+                    io.stitchgraph.schema.NearestBanQuery.newBuilder().setLimits(SearchCodec.encodeOptions(options));
+            if (edgeMode instanceof ReadMode.Stale stale) {
+                query.setMaxLagMillis((int) stale.maxLagMillis());
+            }
+            var request = write.encodeMessage();
+            request.getWriteEdgesBuilder().setNearestBan(query);
+            return request;
+        }
+
+        @Override
+        public CheckResult decodeMessage(Response response) {
+            return createResult(
+                    write.decodeMessage(response),
+                    response.getEdgesWritten().getComponentsList().stream()
+                            .map(SearchCodec::decodeNearestBan)
+                            .toList());
+        }
+
+        private static CheckResult createResult(EdgeWriteResult result, List<NearestBan> nearestBans) {
+            return new CheckResult(result.components(), nearestBans, result.version(), result.skippedEdges());
+        }
+    }
+}

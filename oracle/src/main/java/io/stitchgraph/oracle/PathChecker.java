@@ -1,0 +1,190 @@
+package io.stitchgraph.oracle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the answers of searches, in any order, with a plain breadth-first search of the exported edges. */
+public final class PathChecker {
+    private record VersionedSearch(Search search, long version) {}
+
+    private final StoredHistory history;
+    private final ReferenceGraph referenceGraph;
+    private final Findings findings;
+    private final IdentityHashMap<FinalGraph, Map<String, List<Edge>>> edgesByKeyByExport = new IdentityHashMap<>();
+    private final Map<VersionedSearch, PathAnswer> firstAnswers = new HashMap<>();
+
+    PathChecker(StoredHistory history, ReferenceGraph referenceGraph, Findings findings) {
+        this.history = history;
+        this.referenceGraph = referenceGraph;
+        this.findings = findings;
+    }
+
+    public void checkPath(Search search, long version, PathAnswer answer, Object evidence) {
+        new SearchedGraph(search, version, List.of(), version).checkAnswer("paths", answer, evidence);
+        PathAnswer firstAnswer = firstAnswers.putIfAbsent(new VersionedSearch(search, version), answer);
+        findings.addCount("repeated searches", firstAnswer == null ? 0 : 1);
+        if (firstAnswer != null && !firstAnswer.equals(answer)) {
+            findings.addViolation(
+                    Rule.EXACTNESS, "the same search at the same version has found " + firstAnswer, evidence);
+        }
+    }
+
+    /** ownEdges are those that the write at version has stored. */
+    public void checkNearestBan(
+            Search search, List<Edge> ownEdges, long edgeVersion, long version, PathAnswer answer, Object evidence) {
+        if (edgeVersion > version || !history.getExport(edgeVersion).equals(history.getExport(version))) {
+            findings.addViolation(
+                    Rule.EXACTNESS,
+                    "edgeVersion=%d is above version=%d, or a removal lies between them"
+                            .formatted(edgeVersion, version),
+                    evidence);
+        } else {
+            findings.addCount("nearest bans at an older version", edgeVersion < version ? 1 : 0);
+            new SearchedGraph(search, edgeVersion, ownEdges, version).checkAnswer("nearest bans", answer, evidence);
+        }
+    }
+
+    /** Checks that a search of version was allowed to give up. */
+    public void checkLimitExceeded(Search search, long version, Object evidence) {
+        findings.addCount("searches over their limit", 1);
+        var graph = new SearchedGraph(search, version, List.of(), version);
+        int reachedCount = graph.computeDistances(search.startKeys()).size();
+        if (search.target() != null) {
+            reachedCount = Math.min(
+                    reachedCount,
+                    graph.computeDistances(List.of(search.target())).size());
+        }
+        if (reachedCount <= search.maxVisited()) {
+            findings.addViolation(
+                    Rule.ERRORS, "a search gave up, although it reaches only " + reachedCount + " nodes", evidence);
+        }
+    }
+
+    private static Map<String, List<Edge>> groupByKey(Collection<Edge> edges) {
+        Map<String, List<Edge>> edgesByKey = new HashMap<>();
+        for (Edge edge : edges) {
+            for (String key : Set.copyOf(List.of(edge.source(), edge.target()))) {
+                edgesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(edge);
+            }
+        }
+        return edgesByKey;
+    }
+
+    /** The edges of edgeVersion and some own edges, with the nodes and the bans of version. */
+    private final class SearchedGraph {
+        private final Search search;
+        private final FinalGraph export;
+        private final long edgeVersion;
+        private final long version;
+        private final Map<String, List<Edge>> storedEdgesByKey;
+        private final Map<String, List<Edge>> addedEdgesByKey;
+
+        SearchedGraph(Search search, long edgeVersion, List<Edge> ownEdges, long version) {
+            this.search = search;
+            this.edgeVersion = edgeVersion;
+            this.version = version;
+            export = history.getExport(edgeVersion);
+            storedEdgesByKey =
+                    edgesByKeyByExport.computeIfAbsent(export, _ -> groupByKey(export.edgeVersions.keySet()));
+            addedEdgesByKey = groupByKey(ownEdges.stream()
+                    .filter(edge -> !export.containsEdge(edge, edgeVersion))
+                    .collect(Collectors.toSet()));
+        }
+
+        void checkAnswer(String name, PathAnswer answer, Object evidence) {
+            int expectedHops = computeDistances(search.startKeys()).entrySet().stream()
+                    .filter(entry -> isGoal(entry.getKey()))
+                    .mapToInt(Map.Entry::getValue)
+                    .min()
+                    .orElse(-1);
+            findings.addCount(name + " with found=" + (expectedHops >= 0), 1);
+            String defect =
+                    answer.nodes().size() != expectedHops + 1 || answer.hops().size() != Math.max(0, expectedHops)
+                            ? "expected " + (expectedHops < 0 ? "no path" : "hops=" + expectedHops)
+                            : findDefect(answer);
+            if (defect != null) {
+                findings.addViolation(Rule.EXACTNESS, "wrong path: " + defect, evidence);
+            }
+        }
+
+        /** Returns the hops to each node that a valid path from roots reaches. */
+        Map<String, Integer> computeDistances(List<String> roots) {
+            Map<String, Integer> distances = new HashMap<>();
+            roots.stream()
+                    .filter(key -> referenceGraph.findComponent(key, version) != null)
+                    .forEach(key -> distances.put(key, 0));
+            Deque<String> queue = new ArrayDeque<>(distances.keySet());
+            while (!queue.isEmpty()) {
+                String key = queue.removeFirst();
+                int distance = requireNonNull(distances.get(key));
+                if (distance < search.maxHops() && (distance == 0 || !isHub(key))) {
+                    streamEdges(key).filter(this::hasAllowedType).forEach(edge -> {
+                        String neighbor = edge.source().equals(key) ? edge.target() : edge.source();
+                        if (distances.putIfAbsent(neighbor, distance + 1) == null) {
+                            queue.addLast(neighbor);
+                        }
+                    });
+                }
+            }
+            return distances;
+        }
+
+        private @Nullable String findDefect(PathAnswer answer) {
+            List<String> nodes = answer.nodes();
+            if (!nodes.isEmpty() && !(search.startKeys().contains(nodes.getFirst()) && isGoal(nodes.getLast()))) {
+                return "its first node is no start, or its last is no goal";
+            }
+            for (int index = 0; index < answer.hops().size(); index++) {
+                Edge edge = answer.hops().get(index).edge();
+                List<String> ends = nodes.subList(index, index + 2);
+                List<String> edgeEnds = List.of(edge.source(), edge.target());
+                OptionalLong expectedVersion = export.containsEdge(edge, edgeVersion)
+                        ? OptionalLong.of(requireNonNull(export.edgeVersions.get(edge)))
+                        : OptionalLong.empty();
+                if (!(edgeEnds.equals(ends) || edgeEnds.equals(ends.reversed()))
+                        || !hasAllowedType(edge)
+                        || streamEdges(ends.getFirst()).noneMatch(edge::equals)) {
+                    return edge + " is no allowed edge between " + ends;
+                } else if (!expectedVersion.equals(answer.hops().get(index).version())) {
+                    return "expected version=" + expectedVersion + " for " + edge;
+                } else if (index > 0 && isHub(ends.getFirst())) {
+                    return ends.getFirst() + " exceeds maxDegree";
+                }
+            }
+            return null;
+        }
+
+        private Stream<Edge> streamEdges(String key) {
+            return Stream.concat(
+                    storedEdgesByKey.getOrDefault(key, List.of()).stream()
+                            .filter(edge -> export.containsEdge(edge, edgeVersion)),
+                    addedEdgesByKey.getOrDefault(key, List.of()).stream());
+        }
+
+        private boolean isHub(String key) {
+            return search.maxDegree() != Long.MAX_VALUE
+                    && streamEdges(key).skip(search.maxDegree()).findAny().isPresent();
+        }
+
+        private boolean hasAllowedType(Edge edge) {
+            return search.edgeTypes().isEmpty() || search.edgeTypes().contains(edge.type());
+        }
+
+        private boolean isGoal(String key) {
+            return search.target() == null ? history.isBanned(key, version) : key.equals(search.target());
+        }
+    }
+}

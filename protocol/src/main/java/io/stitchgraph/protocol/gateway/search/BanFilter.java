@@ -1,0 +1,175 @@
+package io.stitchgraph.protocol.gateway.search;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.delta.ChangeDigest;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.call.Dispatcher;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.StreamMessage;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Bloom filter of the keys that have ever been banned, so that a search looks up few of the nodes that it visits. It is
+ * loaded from the shards for the gateway's first search, and then follows the digests of the root's stream.
+ *
+ * <p>Invariant: it has every key that is banned at loadedVersion, and every ban change in (streamStartVersion, lastVersion].
+ * After a gap in the stream, or a version without a digest, searches look up every node until it has loaded what the shards
+ * have added. Owned by the event loop.
+ */
+final class BanFilter {
+    private static final long NOT_LOADED = -1;
+    private static final long LOAD_INTERVAL_NANOS = 100 * MILLISECOND;
+    private static final int PAGE_LIMIT = 512;
+    private static final int BITS_PER_KEY = 4;
+    private static final int BIT_INDEX_BITS = 6;
+
+    /** 2^64 divided by the golden ratio. */
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    /** Versions are never reused, so a page that still starts with firstVersion follows the same changes as before. */
+    private record PageStart(byte[] position, long firstVersion) {
+        static final PageStart FIRST = new PageStart(new byte[0], 0);
+    }
+
+    private final ServerContext context;
+    private final Dispatcher dispatcher;
+    /** The last page of each shard's ban changes, which later versions only extend. */
+    private final PageStart[] lastPages;
+    /** Empty until the first load. Each key has its bits in one word. */
+    private long[] words = {};
+
+    private long streamStartVersion;
+    private long lastVersion;
+    private long loadedVersion = NOT_LOADED;
+    private long nextLoadNanos;
+    private @Nullable Load load;
+
+    BanFilter(ServerContext context, Dispatcher dispatcher) {
+        this.context = context;
+        this.dispatcher = dispatcher;
+        lastPages = new PageStart[context.settings().shardCount()];
+        Arrays.fill(lastPages, PageStart.FIRST);
+        nextLoadNanos = context.getNanoTime();
+    }
+
+    void handleVersionUpdate(StreamMessage.VersionUpdate update) {
+        if (update.version() <= lastVersion) {
+            return;
+        }
+        if (words.length == 0
+                || update.previousVersion() != lastVersion
+                || update.digest().length() == 0) {
+            streamStartVersion = update.version();
+        } else {
+            ChangeDigest.forEachBanHash(update.digest().openReader(), this::addHash);
+        }
+        lastVersion = update.version();
+    }
+
+    /** Returns true if the filter has every key that is banned at version. */
+    boolean isCompleteAt(long version) {
+        return isCurrent() && loadedVersion <= version && version <= lastVersion;
+    }
+
+    /** Returns true if the filter is complete at the newest version that the root has published to this server. */
+    boolean isCurrent() {
+        return streamStartVersion <= loadedVersion;
+    }
+
+    /** Takes the {@link ChangeDigest#shortenHash short hash} of a key. */
+    boolean mayContainHash(int hash) {
+        long mask = computeMask(hash);
+        return (words[hash & (words.length - 1)] & mask) == mask;
+    }
+
+    /** Starts a load in the background, unless the filter is current. */
+    void loadMissingBans() {
+        if (isCurrent() || load != null || lastVersion == 0 || context.getNanoTime() - nextLoadNanos < 0) {
+            return;
+        }
+        if (words.length == 0) {
+            long byteCount = context.platform().memory().getBudget().getBanFilterBytes();
+            words = new long[(int) Long.highestOneBit(byteCount / Long.BYTES)];
+        }
+        context.addCount(Counter.BAN_FILTER_LOADS, 1);
+        var newLoad = new Load(lastVersion);
+        load = newLoad;
+        for (int shardId = 0; shardId < lastPages.length; shardId++) {
+            newLoad.readPage(shardId, lastPages[shardId]);
+        }
+    }
+
+    private void addHash(int hash) {
+        words[hash & (words.length - 1)] |= computeMask(hash);
+    }
+
+    private static long computeMask(int hash) {
+        long bits = hash * HASH_MULTIPLIER;
+        long mask = 0;
+        for (int index = 1; index <= BITS_PER_KEY; index++) {
+            mask |= 1L << (bits >>> (Long.SIZE - index * BIT_INDEX_BITS));
+        }
+        return mask;
+    }
+
+    /** Reads the ban changes of all shards up to one version. */
+    private final class Load {
+        private final long version;
+        private int remainingShardCount = lastPages.length;
+
+        Load(long version) {
+            this.version = version;
+        }
+
+        /** The firstVersion of start is 0 if the page has not been read before. */
+        void readPage(int shardId, PageStart start) {
+            var scan =
+                    new GroupRequest.Scan(GroupRequest.Scan.Kind.BAN_CHANGES, 0, version, start.position(), PAGE_LIMIT);
+            dispatcher.callGroup(shardId, scan, () -> load != this, response -> {
+                if (load == this) {
+                    handlePage(shardId, start, response);
+                }
+            });
+        }
+
+        private void handlePage(int shardId, PageStart start, @Nullable CallResponse response) {
+            if (response == null) {
+                lastPages[shardId] = PageStart.FIRST;
+                endLoad();
+                return;
+            }
+            Slice<BanChange> page = GroupRequest.Scan.decodeSlice(response.payload(), BanChange::decode);
+            long firstVersion =
+                    page.items().isEmpty() ? 0 : page.items().iterator().next().version();
+            if (start.firstVersion() != 0 && start.firstVersion() != firstVersion) {
+                // A recovery has replaced the shard's history.
+                readPage(shardId, PageStart.FIRST);
+                return;
+            }
+            if (firstVersion != 0) {
+                lastPages[shardId] = new PageStart(start.position(), firstVersion);
+            }
+            for (BanChange change : page.items()) {
+                addHash(ChangeDigest.shortenHash(context.partitioner().hashKey(change.node())));
+            }
+            byte[] nextPosition = page.nextPosition();
+            if (nextPosition != null) {
+                readPage(shardId, new PageStart(nextPosition, 0));
+            } else if (--remainingShardCount == 0) {
+                loadedVersion = version;
+                endLoad();
+            }
+        }
+
+        private void endLoad() {
+            load = null;
+            nextLoadNanos = context.getNanoTime() + LOAD_INTERVAL_NANOS;
+        }
+    }
+}

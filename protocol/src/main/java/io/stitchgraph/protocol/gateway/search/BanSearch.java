@@ -1,0 +1,142 @@
+package io.stitchgraph.protocol.gateway.search;
+
+import io.stitchgraph.protocol.api.GraphPath;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.gateway.read.NodeReader;
+import io.stitchgraph.protocol.gateway.read.Services;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the first banned node in breadth-first order, from roots that are not banned. It looks up only the nodes that the
+ * {@link BanFilter} accepts.
+ *
+ * <p>It can start before the version of the bans is known, beside the commit of a write. It then pauses at the first level with a
+ * node that may be banned, and starts early lookups, which the gateway later advances to that version without a call. The
+ * result is the same as with a known version. Owned by the event loop.
+ */
+final class BanSearch {
+    private static final long UNKNOWN_VERSION = -1;
+    private static final int MAX_EARLY_LOOKUPS = 256;
+
+    private final Traversal traversal;
+    private final BreadthFirstSearch levels;
+    private final VisitedNodes nodes;
+    private final BanFilter filter;
+    private final Consumer<GraphPath> onResult;
+    private long banVersion = UNKNOWN_VERSION;
+    /** The nodes before this index are not banned at banVersion. */
+    private int checkedCount;
+
+    private boolean isPaused;
+    private IntList earlyCandidates = IntList.of();
+    private @Nullable NodeReader earlyReader;
+
+    BanSearch(Traversal traversal, List<byte[]> roots, Consumer<GraphPath> onResult) {
+        this.traversal = traversal;
+        this.onResult = onResult;
+        levels = new BreadthFirstSearch(traversal, roots);
+        nodes = levels.getNodes();
+        filter = traversal.services.banFilter();
+        checkedCount = nodes.getCount();
+        filter.loadMissingBans();
+    }
+
+    /** Call it once, before or after the first {@link #advanceSearch}. */
+    void setBanVersion(long version) {
+        banVersion = version;
+        if (isPaused) {
+            isPaused = false;
+            advanceSearch();
+        }
+    }
+
+    void advanceSearch() {
+        if (banVersion == UNKNOWN_VERSION) {
+            advanceEarly();
+        } else if (checkedCount < nodes.getCount()) {
+            IntList candidates = listCandidates(checkedCount, filter.isCompleteAt(banVersion));
+            checkedCount = nodes.getCount();
+            testCandidates(candidates);
+        } else if (levels.isOverLimit()) {
+            traversal.failForLimit();
+        } else if (isLastLevel()) {
+            onResult.accept(GraphPath.createNotFound(traversal.getSkippedHubCount()));
+        } else {
+            levels.visitLevel(traversal.limits.maxVisited(), this::advanceSearch);
+        }
+    }
+
+    private boolean isLastLevel() {
+        return levels.isOverLimit() || levels.getFrontierSize() == 0 || levels.getDepth() == traversal.limits.maxHops();
+    }
+
+    private void advanceEarly() {
+        boolean usesFilter = filter.isCurrent();
+        int frontierStart = Math.max(checkedCount, levels.getFrontierStart());
+        if (!isLastLevel()
+                && (!usesFilter || listCandidates(frontierStart, usesFilter).isEmpty())) {
+            levels.visitLevel(traversal.limits.maxVisited(), this::advanceSearch);
+            return;
+        }
+        isPaused = true;
+        IntList candidates = listCandidates(checkedCount, usesFilter);
+        if (!candidates.isEmpty() && candidates.size() <= MAX_EARLY_LOOKUPS) {
+            earlyCandidates = candidates;
+            earlyReader = createReader(candidates);
+            earlyReader.startEarly();
+        }
+    }
+
+    private IntList listCandidates(int startIndex, boolean usesFilter) {
+        IntList candidates = new IntArrayList();
+        for (int index = startIndex; index < nodes.getCount(); index++) {
+            if (!usesFilter || filter.mayContainHash(nodes.getHash(index))) {
+                candidates.add(index);
+            }
+        }
+        return candidates;
+    }
+
+    private void testCandidates(IntList candidates) {
+        if (candidates.isEmpty()) {
+            advanceSearch();
+        } else if (earlyReader != null && candidates.equals(earlyCandidates)) {
+            earlyReader.readAt(banVersion, states -> handleStates(candidates, candidates.size(), states));
+        } else {
+            traversal.scheduleSlice(
+                    candidates.size(),
+                    (count, _, onEnd) -> createReader(candidates.subList(0, count))
+                            .readAt(banVersion, states -> {
+                                onEnd.run();
+                                handleStates(candidates, count, states);
+                            }));
+        }
+    }
+
+    /** states has the first count of candidates. */
+    private void handleStates(IntList candidates, int count, NodeReader states) {
+        earlyReader = null;
+        for (int position = 0; position < count; position++) {
+            if (states.isBanned(position)) {
+                onResult.accept(nodes.tracePath(candidates.getInt(position), traversal.getSkippedHubCount()));
+                return;
+            }
+        }
+        candidates.removeElements(0, count);
+        testCandidates(candidates);
+    }
+
+    private NodeReader createReader(IntList indexes) {
+        Services gateway = traversal.services.gateway();
+        gateway.context().addCount(Counter.SEARCH_BAN_LOOKUPS, indexes.size());
+        return new NodeReader(
+                gateway,
+                traversal.request,
+                indexes.intStream().mapToObj(nodes::copyKey).toList(),
+                NodeReader.Purpose.LABELS);
+    }
+}

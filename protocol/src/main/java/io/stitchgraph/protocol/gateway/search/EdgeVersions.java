@@ -1,0 +1,135 @@
+package io.stitchgraph.protocol.gateway.search;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.lookup.ReadVersions.Confirmation;
+import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.message.StreamMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the version of a stale search: the newest confirmed one whose edges are shipped, so that no shard has to wait.
+ * Its confirmation dates it. Owned by the event loop.
+ */
+final class EdgeVersions {
+    /** While there are stale searches, the confirmations are at most this far apart. */
+    private static final long CONFIRMATION_INTERVAL_NANOS = 20 * MILLISECOND;
+
+    /** A replica can read a version once it has logged the cut that came with the root's minimum, which takes a commit. */
+    private static final long LOGGING_NANOS = 20 * MILLISECOND;
+
+    private static final int MAX_CONFIRMATIONS = 256;
+
+    /** The rest of maxLagMillis is left for the search. */
+    private static final int MAX_INITIAL_LAG_PERCENT = 80;
+
+    private record Shipped(Confirmation confirmation, long shippedNanos) {}
+
+    private record Waiter(Request<?> request, long version, Runnable task) {}
+
+    private final ServerContext context;
+    private final Services gateway;
+    // Both oldest first.
+    private final ArrayDeque<Confirmation> unshipped = new ArrayDeque<>();
+    private final ArrayDeque<Shipped> shipped = new ArrayDeque<>();
+    private List<Waiter> waiters = new ArrayList<>();
+    private @Nullable Confirmation lastConfirmation;
+    private long shippedVersion;
+    private long requestNanos;
+
+    EdgeVersions(Services gateway) {
+        this.gateway = gateway;
+        context = gateway.context();
+        requestNanos = context.getNanoTime() - CONFIRMATION_INTERVAL_NANOS;
+    }
+
+    void handleVersionUpdate(StreamMessage.VersionUpdate update) {
+        shippedVersion = update.shipping().computeLowestVersion();
+        updateConfirmations();
+        if (!waiters.isEmpty()) {
+            List<Waiter> previousWaiters = waiters;
+            waiters = new ArrayList<>();
+            previousWaiters.forEach(waiter -> runWhenPublished(waiter.request(), waiter.version(), waiter.task()));
+        }
+    }
+
+    /** Returns null if the search must be fresh, because no shipped version is recent enough. */
+    @Nullable
+    Confirmation selectVersion(ReadMode mode) {
+        if (!(mode instanceof ReadMode.Stale(long maxLagMillis))) {
+            return null;
+        }
+        long nowNanos = context.getNanoTime();
+        if (nowNanos - requestNanos >= CONFIRMATION_INTERVAL_NANOS) {
+            requestNanos = nowNanos;
+            gateway.readVersions().confirmVersion(_ -> {});
+        }
+        updateConfirmations();
+        for (Shipped candidate : shipped) {
+            Confirmation confirmation = candidate.confirmation();
+            if (nowNanos - confirmation.sentNanos() < maxLagMillis * MILLISECOND * MAX_INITIAL_LAG_PERCENT / 100) {
+                return confirmation;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the stamp of a result at confirmation's version that is complete now, or null if it is too old for mode. */
+    @Nullable
+    ReadStamp createStamp(Confirmation confirmation, ReadMode mode) {
+        long lagMillis = Math.max(1, Math.ceilDiv(context.getNanoTime() - confirmation.sentNanos(), MILLISECOND));
+        return mode instanceof ReadMode.Stale(long maxLagMillis) && lagMillis <= maxLagMillis
+                ? new ReadStamp(confirmation.version(), lagMillis)
+                : null;
+    }
+
+    /** Runs task once the root's stream has brought version, unless request has ended. */
+    void runWhenPublished(Request<?> request, long version, Runnable task) {
+        if (request.isDone()) {
+            return;
+        }
+        if (version <= gateway.recentChanges().getLastVersion()) {
+            task.run();
+            return;
+        }
+        if (Integer.bitCount(waiters.size()) == 1) {
+            waiters.removeIf(waiter -> waiter.request().isDone());
+        }
+        waiters.add(new Waiter(request, version, task));
+    }
+
+    /** Returns true only if laterVersion has every edge of version. laterVersion is published, and the metadata covers it. */
+    boolean keepsEdges(long version, long laterVersion) {
+        return version <= laterVersion && !gateway.metadataBarrier().isSkipped(version);
+    }
+
+    private void updateConfirmations() {
+        Confirmation confirmation = gateway.readVersions().getLastConfirmation();
+        long nowNanos = context.getNanoTime();
+        if (confirmation != null && !confirmation.equals(lastConfirmation) && unshipped.size() < MAX_CONFIRMATIONS) {
+            unshipped.addLast(confirmation);
+            lastConfirmation = confirmation;
+        }
+        Confirmation newest = null;
+        while (!unshipped.isEmpty() && unshipped.getFirst().version() <= shippedVersion) {
+            newest = unshipped.removeFirst();
+        }
+        if (newest != null) {
+            shipped.addLast(new Shipped(newest, nowNanos));
+        }
+        while (shipped.size() > 1) {
+            Shipped oldest = shipped.removeFirst();
+            if (nowNanos - shipped.getFirst().shippedNanos() < LOGGING_NANOS) {
+                shipped.addFirst(oldest);
+                break;
+            }
+        }
+    }
+}

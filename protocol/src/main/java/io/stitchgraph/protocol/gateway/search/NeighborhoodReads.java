@@ -1,0 +1,121 @@
+package io.stitchgraph.protocol.gateway.search;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.call.Dispatcher;
+import io.stitchgraph.protocol.gateway.call.ItemBatch;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.NeighborhoodRequest;
+import io.stitchgraph.storage.edge.Neighborhood;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Combines the neighborhood reads of one loop iteration into one call for each shard and version. Owned by the event loop. */
+final class NeighborhoodReads {
+    private static final int MAX_BATCH_ITEMS = 512;
+
+    /** Receives results. index is the one given with the read. */
+    interface Listener extends ItemBatch.Owner {
+        void handleNeighborhood(int index, Neighborhood neighborhood);
+    }
+
+    private final class Batch extends ItemBatch<Listener> {
+        final int shardId;
+        final long version;
+        final boolean isUrgent;
+        final ByteWriter requests = new ByteWriter(128);
+        /** The offset of each item in requests. */
+        final IntArrayList offsets = new IntArrayList();
+
+        int answeredCount;
+
+        Batch(int shardId, long version, boolean isUrgent) {
+            this.shardId = shardId;
+            this.version = version;
+            this.isUrgent = isUrgent;
+        }
+
+        void sendUnansweredItems() {
+            int offset = offsets.getInt(answeredCount);
+            var unanswered = new Bytes(requests.getArray(), offset, requests.getLength() - offset);
+            dispatcher.startCall(shardId, new NeighborhoodRequest(version, isUrgent, unanswered), this);
+        }
+
+        @Override
+        public void handleResponse(CallResponse response) {
+            ByteReader reader = response.payload().openReader();
+            if (response.value() != 0) {
+                handleFailure(ErrorCode.UNAVAILABLE, reader.readString());
+                return;
+            }
+            for (; reader.hasRemaining(); answeredCount++) {
+                Neighborhood neighborhood = Neighborhood.decode(reader);
+                Listener listener = owners.get(answeredCount);
+                if (!listener.getRequest().isDone()) {
+                    listener.handleNeighborhood(indexes.getInt(answeredCount), neighborhood);
+                }
+            }
+            if (answeredCount < owners.size() && !isAbandoned()) {
+                sendUnansweredItems();
+            }
+        }
+    }
+
+    private final ServerContext context;
+    private final Dispatcher dispatcher;
+    private final CoalescingTask flush;
+    private final List<List<Batch>> unsentBatchesByShard;
+    private final IntArrayList unsentShardIds = new IntArrayList();
+
+    NeighborhoodReads(ServerContext context, Dispatcher dispatcher) {
+        this.context = context;
+        this.dispatcher = dispatcher;
+        flush = new CoalescingTask(context, this::sendBatches);
+        unsentBatchesByShard = Stream.<List<Batch>>generate(ArrayList::new)
+                .limit(context.settings().shardCount())
+                .toList();
+    }
+
+    /** Adds an item for key. The caller must write one {@link Neighborhood#writeRequest} to the result. */
+    ByteWriter startItem(byte[] key, long version, boolean isUrgent, Listener listener, int index) {
+        Batch batch = openBatch(context.partitioner().getShard(key), version, isUrgent);
+        batch.addItem(listener, index);
+        batch.offsets.add(batch.requests.getLength());
+        return batch.requests;
+    }
+
+    private Batch openBatch(int shardId, long version, boolean isUrgent) {
+        List<Batch> batches = unsentBatchesByShard.get(shardId);
+        for (int index = batches.size() - 1; index >= 0; index--) {
+            Batch batch = batches.get(index);
+            if (batch.version == version && batch.isUrgent == isUrgent && batch.owners.size() < MAX_BATCH_ITEMS) {
+                return batch;
+            }
+        }
+        if (batches.isEmpty()) {
+            unsentShardIds.add(shardId);
+            flush.runSoon();
+        }
+        batches.add(new Batch(shardId, version, isUrgent));
+        return batches.getLast();
+    }
+
+    private void sendBatches() {
+        for (int index = 0; index < unsentShardIds.size(); index++) {
+            List<Batch> batches = unsentBatchesByShard.get(unsentShardIds.getInt(index));
+            for (Batch batch : batches) {
+                context.addCount(Counter.NEIGHBORHOOD_READS, batch.owners.size());
+                batch.sendUnansweredItems();
+            }
+            batches.clear();
+        }
+        unsentShardIds.clear();
+    }
+}

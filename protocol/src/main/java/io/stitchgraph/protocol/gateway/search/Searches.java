@@ -1,0 +1,57 @@
+package io.stitchgraph.protocol.gateway.search;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.CheckResult;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.NearestBanQuery;
+import io.stitchgraph.protocol.api.PathQuery;
+import io.stitchgraph.protocol.api.PathResult;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.call.Admission;
+import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.message.StreamMessage;
+import java.util.List;
+
+/** Admits the searches of one gateway. Those of checks have a limit of their own. Owned by the event loop. */
+public final class Searches {
+    private static final int MAX_PATH_READ_COUNT = 4096;
+
+    private final SearchServices services;
+    private final Admission checkSearches;
+    private final Admission pathReads;
+
+    public Searches(Services gateway) {
+        ServerContext context = gateway.context();
+        services = new SearchServices(
+                gateway,
+                new NeighborhoodReads(context, gateway.dispatcher()),
+                new EdgeVersions(gateway),
+                new BanFilter(context, gateway.dispatcher()),
+                new SearchMemory(context.platform().memory().getBudget().getSearchBytes()));
+        checkSearches = new Admission(context, "searches of checks");
+        pathReads = new Admission(context, "searches");
+    }
+
+    public void handleVersionUpdate(StreamMessage.VersionUpdate update) {
+        services.banFilter().handleVersionUpdate(update);
+        services.edgeVersions().handleVersionUpdate(update);
+    }
+
+    public void findPath(PathQuery query, ReadMode mode, long timeoutMillis, Callback<PathResult> callback) {
+        services.gateway().context().addCount(Counter.SEARCHES, 1);
+        pathReads.startRequest(new PathRead(services, query, mode, callback), 1, MAX_PATH_READ_COUNT, timeoutMillis);
+    }
+
+    /** Returns the callback for a write of edges and checkKeys that starts now, which adds the searches to its result. */
+    public Callback<Components> addSearches(
+            List<Edge> edges,
+            List<byte[]> checkKeys,
+            NearestBanQuery query,
+            long timeoutMillis,
+            Callback<CheckResult> callback) {
+        return new SearchingWrite(services, checkSearches, edges, checkKeys, query, timeoutMillis, callback);
+    }
+}

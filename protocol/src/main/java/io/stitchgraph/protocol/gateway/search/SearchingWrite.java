@@ -1,0 +1,278 @@
+package io.stitchgraph.protocol.gateway.search;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.platform.TimedStep;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.CheckResult;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.GraphPath;
+import io.stitchgraph.protocol.api.NearestBan;
+import io.stitchgraph.protocol.api.NearestBanQuery;
+import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.gateway.call.Admission;
+import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
+import io.stitchgraph.protocol.gateway.write.WriteObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write of edges whose check also searches the nearest ban from each key. It is the callback of an ordinary write.
+ *
+ * <p>A stale search starts beside the commit, at a shipped version and with the write's own edges, if the write's lookups
+ * show a ban in one of its components. The write's version then supplies the bans. A key whose component has no ban at that
+ * version needs no search. A fresh search starts at the write's version, and so does one whose older version proves unusable.
+ * No failure of a search fails the write. Owned by the event loop.
+ */
+final class SearchingWrite implements Callback<Components>, WriteObserver {
+    private static final int MAX_SEARCH_COUNT = 16_384;
+
+    /** The part of the timeout that is kept for the response, so that a slow search cannot hide the write's success. */
+    private static final int RESPONSE_TIME_DIVISOR = 5;
+
+    private static final long MAX_RESPONSE_MILLIS = 250;
+
+    /** The search from one key, at one version of the edges. */
+    private final class KeySearch extends Request<GraphPath> {
+        final SearchMemory.Share memory = services.memory().new Share();
+        final BanSearch search;
+
+        KeySearch(int position, long edgeVersion, OwnEdges addedEdges, Callback<GraphPath> onOutcome) {
+            super(onOutcome);
+            var traversal =
+                    new Traversal(services, this, memory, query.limits(), edgeVersion, addedEdges, /* isCheck= */ true);
+            search = new BanSearch(traversal, List.of(checkKeys.get(position)), this::complete);
+        }
+
+        @Override
+        public void start() {
+            search.advanceSearch();
+        }
+
+        @Override
+        public void handleDone() {
+            memory.release();
+        }
+    }
+
+    /** The state of one key of the check. */
+    private static final class KeyState {
+        /** The search in progress. The outcome of any other is ignored. */
+        @Nullable
+        KeySearch search;
+
+        /** Null if the search is fresh. */
+        ReadVersions.@Nullable Confirmation confirmation;
+
+        /** Null until the search has ended. */
+        @Nullable
+        GraphPath path;
+
+        NearestBan.@Nullable Failure failure;
+    }
+
+    private final SearchServices services;
+    private final Admission admission;
+    private final List<byte[]> checkKeys;
+    private final NearestBanQuery query;
+    private final Callback<CheckResult> callback;
+    private final long deadlineNanos;
+    private final List<KeyState> states;
+    private List<Edge> edges;
+    private @Nullable OwnEdges ownEdges;
+    private @Nullable Components components;
+    private long commitNanos;
+    private boolean isStartingSearches;
+
+    SearchingWrite(
+            SearchServices services,
+            Admission admission,
+            List<Edge> edges,
+            List<byte[]> checkKeys,
+            NearestBanQuery query,
+            long timeoutMillis,
+            Callback<CheckResult> callback) {
+        this.services = services;
+        this.admission = admission;
+        this.edges = edges;
+        this.checkKeys = checkKeys;
+        this.query = query;
+        this.callback = callback;
+        long searchMillis = timeoutMillis - Math.min(timeoutMillis / RESPONSE_TIME_DIVISOR, MAX_RESPONSE_MILLIS);
+        deadlineNanos = getNanoTime() + searchMillis * MILLISECOND;
+        states = new ArrayList<>(checkKeys.size());
+        checkKeys.forEach(_ -> states.add(new KeyState()));
+    }
+
+    @Override
+    public void handlePossibleBan() {
+        ReadVersions.Confirmation confirmation = services.edgeVersions().selectVersion(query.mode());
+        for (int position = 0; confirmation != null && position < states.size(); position++) {
+            if (states.get(position).search == null) {
+                startSearch(position, confirmation);
+            }
+        }
+    }
+
+    @Override
+    public void handleSuccess(Components result) {
+        components = result;
+        commitNanos = getNanoTime();
+        if (!result.skippedEdges().isEmpty()) {
+            dropSkippedEdges(Set.copyOf(result.skippedEdges()));
+        }
+        isStartingSearches = true;
+        for (int position = 0; position < states.size(); position++) {
+            Components.NodeState node = result.nodes().get(position);
+            KeyState state = states.get(position);
+            if (node.banned() || node.bannedCount() == 0) {
+                cancelSearch(state);
+                state.path = node.banned() ? GraphPath.createWithoutEdges(node.key()) : GraphPath.createNotFound(0);
+            } else {
+                if (state.search == null) {
+                    startSearch(position, services.edgeVersions().selectVersion(query.mode()));
+                }
+                confirmEdgeVersion(position);
+            }
+        }
+        isStartingSearches = false;
+        sendResultIfComplete();
+    }
+
+    @Override
+    public void handleFailure(ErrorCode code, String message) {
+        states.forEach(SearchingWrite::cancelSearch);
+        callback.handleFailure(code, message);
+    }
+
+    @Override
+    public void handleStepEnd(TimedStep step, long durationNanos) {
+        callback.handleStepEnd(step, durationNanos);
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return callback.isAbandoned();
+    }
+
+    /** The searches that have started early have assumed that every edge is stored. */
+    private void dropSkippedEdges(Set<Integer> skippedIndexes) {
+        states.forEach(SearchingWrite::cancelSearch);
+        ownEdges = null;
+        edges = IntStream.range(0, edges.size())
+                .filter(index -> !skippedIndexes.contains(index))
+                .mapToObj(edges::get)
+                .toList();
+    }
+
+    private long getNanoTime() {
+        return services.gateway().context().getNanoTime();
+    }
+
+    private long getVersion() {
+        return requireNonNull(components).stamp().version();
+    }
+
+    /** Without confirmation, the search reads the write's version, which has the own edges. */
+    private void startSearch(int position, ReadVersions.@Nullable Confirmation confirmation) {
+        KeyState state = states.get(position);
+        cancelSearch(state);
+        if (confirmation != null && ownEdges == null) {
+            ownEdges = new OwnEdges(edges);
+        }
+        var search = new KeySearch(
+                position,
+                confirmation == null ? getVersion() : confirmation.version(),
+                confirmation == null ? OwnEdges.NONE : requireNonNull(ownEdges),
+                Callback.create(
+                        path -> handleOutcome(state, path, null),
+                        (code, message) -> handleOutcome(state, null, new NearestBan.Failure(code, message))));
+        state.search = search;
+        state.confirmation = confirmation;
+        if (confirmation == null) {
+            search.search.setBanVersion(getVersion());
+        }
+        services.gateway().context().addCount(Counter.SEARCHES, 1);
+        admission.startRequest(search, 1, MAX_SEARCH_COUNT, Math.max(0, (deadlineNanos - getNanoTime()) / MILLISECOND));
+    }
+
+    private static void cancelSearch(KeyState state) {
+        KeySearch search = state.search;
+        state.search = null;
+        if (search != null) {
+            search.complete(GraphPath.createNotFound(0));
+        }
+        state.confirmation = null;
+        state.path = null;
+        state.failure = null;
+    }
+
+    /** Gives a stale search the version of the bans, or repeats it as a fresh one if a removal or a recovery lies between. */
+    private void confirmEdgeVersion(int position) {
+        KeyState state = states.get(position);
+        ReadVersions.Confirmation confirmation = state.confirmation;
+        if (confirmation == null) {
+            return;
+        }
+        KeySearch search = requireNonNull(state.search);
+        services.edgeVersions().runWhenPublished(search, getVersion(), () -> {
+            if (services.edgeVersions().keepsEdges(confirmation.version(), getVersion())) {
+                search.search.setBanVersion(getVersion());
+            } else {
+                startSearch(position, null);
+            }
+        });
+    }
+
+    private void handleOutcome(KeyState state, @Nullable GraphPath path, NearestBan.@Nullable Failure failure) {
+        if (state.search != null) {
+            state.path = path;
+            state.failure = failure;
+            sendResultIfComplete();
+        }
+    }
+
+    private void sendResultIfComplete() {
+        if (components == null || isStartingSearches) {
+            return;
+        }
+        for (KeyState state : states) {
+            if (state.path == null && state.failure == null) {
+                return;
+            }
+        }
+        List<NearestBan> results = new ArrayList<>(states.size());
+        for (int position = 0; position < states.size(); position++) {
+            KeyState state = states.get(position);
+            if (state.path == null) {
+                results.add(requireNonNull(state.failure));
+                continue;
+            }
+            ReadStamp stamp = state.confirmation == null
+                    ? new ReadStamp(getVersion(), 0)
+                    : services.edgeVersions().createStamp(state.confirmation, query.mode());
+            if (stamp == null) {
+                startSearch(position, null);
+                return;
+            }
+            results.add(new NearestBan.Answer(state.path, stamp));
+        }
+        long searchNanos = getNanoTime() - commitNanos;
+        services.gateway()
+                .context()
+                .platform()
+                .stepDurations()
+                .getHistogram(TimedStep.SEARCH)
+                .addDuration(searchNanos);
+        callback.handleStepEnd(TimedStep.SEARCH, searchNanos);
+        callback.handleSuccess(new CheckResult(components, results));
+    }
+}

@@ -1,0 +1,116 @@
+package io.stitchgraph.protocol.gateway.search;
+
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.SearchLimits;
+import io.stitchgraph.protocol.gateway.call.Admission;
+import io.stitchgraph.protocol.gateway.call.BulkQueue;
+import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.storage.edge.NeighborEntry;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The graph that one search sees, and its access to the shards. The search of a check reads at once, up to a budget. All
+ * other work passes the gateway's {@link BulkQueue} in slices, so that it yields to checks. Owned by the event loop.
+ */
+final class Traversal {
+    /** The reads of a check's search that take precedence, which is the default of its maxVisited. */
+    private static final int MAX_URGENT_READS = 10_000;
+
+    private static final int MAX_SLICE_NODES = 2048;
+
+    /** The slices of a search never overtake the queue: their due time is the request's timeout. */
+    private static final double SLICE_PROGRESS = 2;
+
+    /** Reads the next count of some nodes, and runs onEnd when all results have arrived. */
+    interface SliceReader {
+        void readSlice(int count, boolean isUrgent, Runnable onEnd);
+    }
+
+    final SearchServices services;
+    final Request<?> request;
+    final SearchLimits limits;
+    final long version;
+    final OwnEdges ownEdges;
+
+    private final SearchMemory.Share memory;
+    private final Set<ByteBuffer> skippedHubs = new HashSet<>();
+    private int urgentReadCount;
+
+    /** The owner of request releases memory when request ends. */
+    Traversal(
+            SearchServices services,
+            Request<?> request,
+            SearchMemory.Share memory,
+            SearchLimits limits,
+            long version,
+            OwnEdges ownEdges,
+            boolean isCheck) {
+        this.services = services;
+        this.request = request;
+        this.memory = memory;
+        this.limits = limits;
+        this.version = version;
+        this.ownEdges = ownEdges;
+        urgentReadCount = isCheck ? MAX_URGENT_READS : 0;
+    }
+
+    /** Passes reader a slice of at most remainingCount nodes, now or later. */
+    void scheduleSlice(int remainingCount, SliceReader reader) {
+        Services gateway = services.gateway();
+        if (urgentReadCount > 0) {
+            int count = Math.min(remainingCount, MAX_SLICE_NODES);
+            urgentReadCount -= count;
+            reader.readSlice(count, /* isUrgent= */ true, () -> {});
+        } else if (remainingCount < BulkQueue.SLICE_COST && !gateway.checks().isActive()) {
+            reader.readSlice(remainingCount, /* isUrgent= */ false, () -> {});
+        } else {
+            gateway.bulkReads().submitSlice(request, SLICE_PROGRESS, onEnd -> {
+                int count = Math.min(
+                        remainingCount, gateway.checks().isActive() ? 2 * BulkQueue.SLICE_COST : MAX_SLICE_NODES);
+                reader.readSlice(count, /* isUrgent= */ false, onEnd);
+                return Math.max(count, Admission.REQUEST_COST);
+            });
+        }
+    }
+
+    boolean allowsType(NeighborEntry entry) {
+        List<byte[]> types = limits.edgeTypes();
+        for (int index = 0; index < types.size(); index++) {
+            if (entry.hasType(types.get(index))) {
+                return true;
+            }
+        }
+        return types.isEmpty();
+    }
+
+    /** Counts a hub once, even if both sides of a search reach it. */
+    void recordHub(byte[] key) {
+        skippedHubs.add(ByteBuffer.wrap(key));
+    }
+
+    int getSkippedHubCount() {
+        return skippedHubs.size();
+    }
+
+    /** Returns false if it has failed the request. */
+    boolean reserveMemory(long byteCount) {
+        if (!memory.addBytes(byteCount)) {
+            request.fail(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    "server %d has no memory for the nodes that this search visits; repeat it later, or lower maxVisited=%d"
+                            .formatted(services.gateway().context().serverId(), limits.maxVisited()));
+        }
+        return !request.isDone();
+    }
+
+    void failForLimit() {
+        request.fail(
+                ErrorCode.LIMIT_EXCEEDED,
+                "more than maxVisited=%d nodes are within maxHops=%d; raise maxVisited, or lower maxHops or maxDegree"
+                        .formatted(limits.maxVisited(), limits.maxHops()));
+    }
+}
