@@ -5,6 +5,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import java.util.Arrays;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the stitcher's input: a concatenation of self-delimiting records, which {@code ChangeBatch} decodes.
@@ -38,7 +39,8 @@ public final class GraphChanges {
         writer.writeVarint((banned ? 1 : 0) << KIND_BITS | BAN_CHANGE);
         writeEndpoint(writer, node);
         if (node.label() != Labels.NONE) {
-            writer.writeBytes(getValidKey(node));
+            checkKeyLength(node.key().length);
+            writer.writeBytes(node.key());
         }
     }
 
@@ -82,23 +84,26 @@ public final class GraphChanges {
     }
 
     private static void writeEndpoint(ByteWriter writer, Endpoint endpoint) {
-        Summary summary = endpoint.summary();
-        if (endpoint.label() == Labels.NONE) {
-            byte[] key = getValidKey(endpoint);
-            writer.writeVarint((long) key.length << KIND_BITS | NEW_KEY).writeRaw(key, 0, key.length);
+        writeEndpoint(writer, endpoint.key(), 0, endpoint.key().length, endpoint.label(), endpoint.summary());
+    }
+
+    /** Writes one side of a pair, as {@link Endpoint} describes it. Its key is a range of array. */
+    public static void writeEndpoint(
+            ByteWriter writer, byte[] array, int keyOffset, int keyLength, long label, @Nullable Summary summary) {
+        if (label == Labels.NONE) {
+            checkKeyLength(keyLength);
+            writer.writeVarint((long) keyLength << KIND_BITS | NEW_KEY).writeRaw(array, keyOffset, keyLength);
         } else if (summary == null) {
-            writer.writeVarint(endpoint.label() << KIND_BITS | BARE_LABEL);
+            writer.writeVarint(label << KIND_BITS | BARE_LABEL);
         } else {
-            summary.encode(writer.writeVarint(endpoint.label() << KIND_BITS | LABEL_WITH_SUMMARY));
+            summary.encode(writer.writeVarint(label << KIND_BITS | LABEL_WITH_SUMMARY));
         }
     }
 
     /** Refuses a key here, because a malformed record in the root's log would stop every root replica. */
-    private static byte[] getValidKey(Endpoint endpoint) {
-        byte[] key = endpoint.key();
-        if (!Keys.isValidLength(key.length)) {
-            throw new IllegalArgumentException("keyLength=" + key.length + " must be from 1 to " + Keys.MAX_LENGTH);
+    private static void checkKeyLength(int keyLength) {
+        if (!Keys.isValidLength(keyLength)) {
+            throw new IllegalArgumentException("keyLength=" + keyLength + " must be from 1 to " + Keys.MAX_LENGTH);
         }
-        return key;
     }
 }

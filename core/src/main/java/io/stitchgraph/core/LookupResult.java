@@ -26,15 +26,4 @@ public final class LookupResult {
     public LookupResult(long keyHash) {
         this.keyHash = keyHash;
     }
-
-    /** The summary may be from another version than the label. The copy then counts as old as the older of the two. */
-    public LookupResult copyWithSummary(@Nullable Summary labelSummary, long summaryVersion) {
-        var copy = new LookupResult(keyHash);
-        copy.label = label;
-        copy.banned = banned;
-        copy.summary = labelSummary;
-        copy.version = Math.min(version, summaryVersion);
-        copy.newestVersion = Math.max(version, summaryVersion);
-        return copy;
-    }
 }

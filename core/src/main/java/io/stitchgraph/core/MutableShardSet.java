@@ -36,13 +36,6 @@ public final class MutableShardSet {
         addBits(shardId >>> 6, 1L << shardId);
     }
 
-    /** Adds the members of the encoded set at the position of reader. */
-    void addEncoded(ByteReader reader) {
-        int offset = reader.getPosition();
-        skipEncoded(reader);
-        addEncoded(reader.getArray(), offset);
-    }
-
     /** Adds the members of an encoded set that {@link #skipEncoded} accepts. */
     public void addEncoded(byte[] array, int offset) {
         int header = getVarint(array, offset);

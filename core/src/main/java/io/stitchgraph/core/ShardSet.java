@@ -6,14 +6,15 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable set of shard ids. */
+/** An immutable set of shard ids. It stays encoded, because most sets only pass from one message to another. */
 public final class ShardSet {
-    public static final ShardSet EMPTY = new ShardSet(new MutableShardSet());
+    public static final ShardSet EMPTY = new ShardSet(new byte[] {0});
 
-    private final MutableShardSet members;
+    private final byte[] encoded;
+    private volatile @Nullable MutableShardSet members;
 
-    private ShardSet(MutableShardSet members) {
-        this.members = members;
+    private ShardSet(byte[] encoded) {
+        this.encoded = encoded;
     }
 
     public static ShardSet copyOf(MutableShardSet shards) {
@@ -21,22 +22,34 @@ public final class ShardSet {
         for (int shardId = shards.getNextShard(0); shardId >= 0; shardId = shards.getNextShard(shardId + 1)) {
             members.addShard(shardId);
         }
-        return new ShardSet(members);
+        var writer = new ByteWriter();
+        members.encode(writer);
+        return new ShardSet(writer.toByteArray());
     }
 
     /** Returns the smallest member that is at least fromShard, or -1. */
     public int getNextShard(int fromShard) {
-        return members.getNextShard(Math.max(fromShard, 0));
+        return decodeMembers().getNextShard(Math.max(fromShard, 0));
     }
 
     public void encode(ByteWriter writer) {
-        members.encode(writer);
+        writer.writeRaw(encoded, 0, encoded.length);
     }
 
     public static ShardSet decode(ByteReader reader) {
-        var members = new MutableShardSet();
-        members.addEncoded(reader);
-        return new ShardSet(members);
+        int offset = reader.getPosition();
+        MutableShardSet.skipEncoded(reader);
+        return new ShardSet(Arrays.copyOfRange(reader.getArray(), offset, reader.getPosition()));
+    }
+
+    private MutableShardSet decodeMembers() {
+        MutableShardSet result = members;
+        if (result == null) {
+            result = new MutableShardSet();
+            result.addEncoded(encoded, 0);
+            members = result;
+        }
+        return result;
     }
 
     int[] toArray() {

@@ -34,20 +34,12 @@ import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.RoutingWatch;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Admission;
-import io.stitchgraph.protocol.gateway.call.BulkQueue;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.CheckActivity;
-import io.stitchgraph.protocol.gateway.call.Dispatcher;
-import io.stitchgraph.protocol.gateway.call.MetadataBarrier;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.listing.HubFinder;
 import io.stitchgraph.protocol.gateway.listing.ListingCursor;
 import io.stitchgraph.protocol.gateway.listing.Listings;
-import io.stitchgraph.protocol.gateway.lookup.Blocks;
-import io.stitchgraph.protocol.gateway.lookup.HeavyCache;
-import io.stitchgraph.protocol.gateway.lookup.Lookups;
-import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
-import io.stitchgraph.protocol.gateway.lookup.RecentChanges;
 import io.stitchgraph.protocol.gateway.read.BanStateRead;
 import io.stitchgraph.protocol.gateway.read.ComponentReads;
 import io.stitchgraph.protocol.gateway.read.NodeReader;
@@ -90,9 +82,6 @@ public final class Gateway implements GraphService {
 
     private static final int MAX_UNSLICED_READ_KEYS = 1000;
 
-    /** The scans of one page of the largest component. More would only wait in the shards' queues. */
-    private static final int READ_WINDOW_COST = 64 * BulkQueue.SLICE_COST;
-
     /** The calls that concern this server and not the graph. */
     public interface Administration {
         ServerStatus getStatus();
@@ -124,27 +113,12 @@ public final class Gateway implements GraphService {
     public Gateway(ServerContext context, RootLink rootLink, Administration administration) {
         this.context = context;
         this.administration = administration;
-        var dispatcher = new Dispatcher(context);
-        var checks = new CheckActivity(context);
-        var heavyCache = new HeavyCache(context.settings().heavyThreshold());
-        var readVersions = new ReadVersions(context, rootLink);
-        services = new Services(
-                context,
-                dispatcher,
-                new Lookups(context, dispatcher, heavyCache),
-                readVersions,
-                new MetadataBarrier(context.view()),
-                new Blocks(context, dispatcher, readVersions),
-                heavyCache,
-                new RecentChanges(),
-                checks,
-                new BulkQueue(context, checks, Long.MAX_VALUE),
-                new BulkQueue(context, checks, READ_WINDOW_COST));
+        services = Services.create(context, rootLink);
         listings = new Listings(services);
         hubs = new HubFinder(services);
         writes = new Writes(services, administration::acceptsWrites);
         searches = new Searches(services);
-        stageCalls = new StageCalls(context, dispatcher);
+        stageCalls = new StageCalls(context, services.dispatcher());
         operations = new OperationCalls(services);
         reads = new Admission(context, "reads");
         batchReads = new Admission(context, "reads");
@@ -166,8 +140,14 @@ public final class Gateway implements GraphService {
     }
 
     public void registerHandlers(MessageRouter router) {
-        router.addHandler(CallResponse.class, services.dispatcher()::handleResponse);
-        router.addHandler(ReadVersionMessage.class, services.readVersions()::handleMessage);
+        router.addHandler(
+                CallResponse.class,
+                (senderId, response) ->
+                        services.clock().runEvent(() -> services.dispatcher().handleResponse(senderId, response)));
+        router.addHandler(
+                ReadVersionMessage.class,
+                (senderId, message) ->
+                        services.clock().runEvent(() -> services.readVersions().handleMessage(senderId, message)));
     }
 
     public void handleNewMetadata() {

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.metadata;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ public record ClusterMetadata(
         List<IdEpoch> idEpochs,
         @Nullable RestoreState restore) {
     public static final ClusterMetadata EMPTY = new ClusterMetadata(List.of(), List.of(), List.of(), null);
+
+    /** A prefix, a separator, and two numbers of up to 13 digits. */
+    private static final int MAX_ID_LENGTH = 28;
 
     /**
      * The labels that were assigned after a point in the root's log. Their ids end with tag, so a label that a lost
@@ -122,13 +126,29 @@ public record ClusterMetadata(
 
     /** Returns the opaque id that clients see. A label from before the first epoch keeps the id of release 0.3.0. */
     public String formatComponentId(long label) {
-        String number = Long.toString(label, Character.MAX_RADIX);
-        for (int index = idEpochs.size() - 1; index >= 0; index--) {
+        byte[] text = new byte[MAX_ID_LENGTH];
+        int start = text.length;
+        for (int index = idEpochs.size() - 1; index >= 0 && start == text.length; index--) {
             IdEpoch epoch = idEpochs.get(index);
             if (Labels.getSequence(label) > epoch.earlierSequences()[Labels.getHomeShard(label)]) {
-                return "c" + number + "-" + Long.toString(epoch.tag(), Character.MAX_RADIX);
+                start = prependDigits(text, start, epoch.tag());
+                text[--start] = '-';
             }
         }
-        return "c" + number;
+        start = prependDigits(text, start, label);
+        text[--start] = 'c';
+        return new String(text, start, text.length - start, StandardCharsets.ISO_8859_1);
+    }
+
+    /** Writes value in base 36 before end, and returns its start. Long.toString divides by a variable radix. */
+    private static int prependDigits(byte[] text, int end, long value) {
+        int start = end;
+        long rest = value;
+        do {
+            int digit = (int) (rest % Character.MAX_RADIX);
+            text[--start] = (byte) (digit < 10 ? '0' + digit : 'a' - 10 + digit);
+            rest /= Character.MAX_RADIX;
+        } while (rest != 0);
+        return start;
     }
 }

@@ -5,8 +5,10 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the cost of one class of requests in flight, and enforces their deadlines. A request above the limit is refused
@@ -16,11 +18,27 @@ public final class Admission {
     public static final int REQUEST_COST = 8;
 
     private static final long SWEEP_NANOS = 20 * MILLISECOND;
+    private static final int INITIAL_SLOT_COUNT = 16;
+
+    /** An edge without a pair still takes memory and space in a log, so this many of them cost as much as one pair. */
+    private static final int REDUNDANT_EDGES_PER_COST = 8;
 
     private final ServerContext context;
     private final String requestClass;
     private final CoalescingTask sweep;
-    private List<Request<?>> admitted = new ArrayList<>();
+
+    // The admitted requests by slot. A sweep reads only the deadlines.
+    private @Nullable Request<?>[] requests = new Request<?>[INITIAL_SLOT_COUNT];
+    private long[] deadlineNanos = new long[INITIAL_SLOT_COUNT];
+    private long[] costs = new long[INITIAL_SLOT_COUNT];
+
+    /** The part of each cost that {@link #releaseItems} leaves. */
+    private long[] minCosts = new long[INITIAL_SLOT_COUNT];
+
+    private final IntArrayList freeSlots = new IntArrayList();
+    private int slotCount;
+    private boolean isSweepScheduled;
+    private long sweepNanos;
     private long costInFlight;
 
     public Admission(ServerContext context, String requestClass) {
@@ -51,6 +69,11 @@ public final class Admission {
      * at most three quarters, so that small ones are still admitted beside it.
      */
     public void startRequest(Request<?> request, long cost, long costLimit, long timeoutMillis) {
+        startRequest(request, cost, cost, costLimit, timeoutMillis);
+    }
+
+    /** minCost is that of the request without its pairs. */
+    public void startRequest(Request<?> request, long cost, long minCost, long costLimit, long timeoutMillis) {
         if (costInFlight + Math.min(cost, costLimit / 2) > costLimit) {
             request.fail(
                     ErrorCode.RESOURCE_EXHAUSTED,
@@ -59,30 +82,69 @@ public final class Admission {
         }
         long chargedCost = Math.min(cost, costLimit - costLimit / 4);
         costInFlight += chargedCost;
-        request.setOnDone(() -> costInFlight -= chargedCost);
+        long nowNanos = context.getNanoTime();
         long timeoutNanos = Math.min(timeoutMillis, Integer.MAX_VALUE) * MILLISECOND;
-        request.setTimeout(context.getNanoTime(), timeoutNanos);
-        admitted.add(request);
-        sweep.runWithin(Math.min(timeoutNanos, context.getTimeouts().extendTimeout(SWEEP_NANOS)));
+        int slot = freeSlots.isEmpty() ? addSlot() : freeSlots.popInt();
+        requests[slot] = request;
+        deadlineNanos[slot] = nowNanos + timeoutNanos;
+        costs[slot] = chargedCost;
+        minCosts[slot] = minCost;
+        request.setAdmission(this, slot);
+        request.setTimeout(nowNanos, timeoutNanos);
+        scheduleSweep(nowNanos, Math.min(timeoutNanos, context.getTimeouts().extendTimeout(SWEEP_NANOS)));
         request.start();
     }
 
+    /** The limit of writes protects the root's window, which only pairs enter. */
+    void releaseItems(int slot, int edgeCount, int pairCount) {
+        int pairCost = REQUEST_COST + pairCount + (edgeCount - pairCount) / REDUNDANT_EDGES_PER_COST;
+        long cost = Math.min(costs[slot], Math.max(minCosts[slot], pairCost));
+        costInFlight -= costs[slot] - cost;
+        costs[slot] = cost;
+    }
+
+    void releaseSlot(int slot) {
+        costInFlight -= costs[slot];
+        requests[slot] = null;
+        freeSlots.add(slot);
+    }
+
+    private int addSlot() {
+        if (slotCount == requests.length) {
+            requests = Arrays.copyOf(requests, 2 * slotCount);
+            deadlineNanos = Arrays.copyOf(deadlineNanos, 2 * slotCount);
+            costs = Arrays.copyOf(costs, 2 * slotCount);
+            minCosts = Arrays.copyOf(minCosts, 2 * slotCount);
+        }
+        return slotCount++;
+    }
+
+    private void scheduleSweep(long nowNanos, long delayNanos) {
+        if (!isSweepScheduled || nowNanos + delayNanos - sweepNanos < 0) {
+            isSweepScheduled = true;
+            sweepNanos = nowNanos + delayNanos;
+            sweep.runWithin(delayNanos);
+        }
+    }
+
     private void sweepRequests() {
+        isSweepScheduled = false;
         long nowNanos = context.getNanoTime();
         long delayNanos = context.getTimeouts().extendTimeout(SWEEP_NANOS);
-        List<Request<?>> swept = admitted;
-        admitted = new ArrayList<>();
-        for (Request<?> request : swept) {
-            long remainingNanos = request.computeRemainingNanos(nowNanos);
-            if (remainingNanos <= 0) {
+        for (int slot = 0; slot < slotCount; slot++) {
+            Request<?> request = requests[slot];
+            long remainingNanos = deadlineNanos[slot] - nowNanos;
+            if (request != null && remainingNanos <= 0) {
                 request.failForTimeout();
-            } else if (!request.isDone()) {
-                admitted.add(request);
+            } else if (request != null) {
                 delayNanos = Math.min(delayNanos, remainingNanos);
             }
         }
-        if (!admitted.isEmpty()) {
-            sweep.runWithin(delayNanos);
+        if (freeSlots.size() < slotCount) {
+            scheduleSweep(nowNanos, delayNanos);
+        } else {
+            freeSlots.clear();
+            slotCount = 0;
         }
     }
 }

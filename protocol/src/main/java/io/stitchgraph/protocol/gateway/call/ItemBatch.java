@@ -12,8 +12,17 @@ public abstract class ItemBatch<T extends ItemBatch.Owner> implements Call {
         Request<?> getRequest();
     }
 
-    public final List<T> owners = new ArrayList<>();
-    public final IntArrayList indexes = new IntArrayList();
+    public final List<T> owners;
+    public final IntArrayList indexes;
+
+    protected ItemBatch() {
+        this(10);
+    }
+
+    protected ItemBatch(int expectedCount) {
+        owners = new ArrayList<>(expectedCount);
+        indexes = new IntArrayList(expectedCount);
+    }
 
     public final void addItem(T owner, int index) {
         owners.add(owner);
@@ -26,7 +35,7 @@ public abstract class ItemBatch<T extends ItemBatch.Owner> implements Call {
     }
 
     @Override
-    public final void handleFailure(ErrorCode code, String message) {
+    public void handleFailure(ErrorCode code, String message) {
         owners.forEach(owner -> owner.getRequest().fail(code, message));
     }
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** A client's request from admission until its callback has run. Owned by the event loop. */
 public abstract class Request<T> {
     private final Callback<T> callback;
-    private @Nullable Runnable onDone;
+    private @Nullable Admission admission;
+    private int admissionSlot;
     private @Nullable Request<?> child;
     private boolean isDone;
     private long startNanos;
@@ -58,8 +59,16 @@ public abstract class Request<T> {
         fail(ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutNanos / MILLISECOND + " passed");
     }
 
-    final void setOnDone(Runnable onDone) {
-        this.onDone = onDone;
+    final void setAdmission(Admission newAdmission, int slot) {
+        admission = newAdmission;
+        admissionSlot = slot;
+    }
+
+    /** Tells the admission, if this request has passed one, that only pairCount of its edgeCount edges reach the root. */
+    protected final void releaseItems(int edgeCount, int pairCount) {
+        if (admission != null && !isDone) {
+            admission.releaseItems(admissionSlot, edgeCount, pairCount);
+        }
     }
 
     public final boolean isDone() {
@@ -87,8 +96,8 @@ public abstract class Request<T> {
         if (child != null) {
             child.fail(ErrorCode.DEADLINE_EXCEEDED, "the parent of this request has ended");
         }
-        if (onDone != null) {
-            onDone.run();
+        if (admission != null) {
+            admission.releaseSlot(admissionSlot);
         }
         return true;
     }

@@ -5,7 +5,7 @@ import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import java.util.List;
 import java.util.function.BinaryOperator;
-import java.util.function.ToIntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,10 @@ public final class SlicedRequest<I, T> extends Request<T> {
     private final ServerContext context;
     private final BulkQueue queue;
     private final List<I> items;
-    private final ToIntFunction<I> byteCounter;
+
+    /** Maps the index of an item to its size. */
+    private final IntUnaryOperator byteCounter;
+
     private final SliceFactory<I, T> factory;
     private final BinaryOperator<T> resultMerger;
     private int startedCount;
@@ -35,7 +38,7 @@ public final class SlicedRequest<I, T> extends Request<T> {
             ServerContext context,
             BulkQueue queue,
             List<I> items,
-            ToIntFunction<I> byteCounter,
+            IntUnaryOperator byteCounter,
             SliceFactory<I, T> factory,
             BinaryOperator<T> resultMerger,
             Callback<T> callback) {
@@ -60,7 +63,7 @@ public final class SlicedRequest<I, T> extends Request<T> {
         double dueCount = items.size() * (queue.isYielding() ? computeDueProgress(context.getNanoTime()) : 1);
         double cost = SLICE_OVERHEAD_COST;
         while (startedCount < items.size() && (cost < BulkQueue.SLICE_COST || startedCount < dueCount)) {
-            cost += Math.max(1, (double) byteCounter.applyAsInt(items.get(startedCount++)) / KEY_BYTES_PER_COST);
+            cost += Math.max(1, (double) byteCounter.applyAsInt(startedCount++) / KEY_BYTES_PER_COST);
         }
         boolean isLast = startedCount == items.size();
         Request<T> slice =

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StepTimer<T> implements Callback<T> {
     private final Platform platform;
+    private final EventClock clock;
     private final Callback<T> callback;
     private @Nullable TimedStep step;
     private long stepStartNanos;
     private boolean isDone;
 
-    public StepTimer(Platform platform, Callback<T> callback) {
+    public StepTimer(Platform platform, EventClock clock, Callback<T> callback) {
+        this.clock = clock;
         this.platform = platform;
         this.callback = callback;
     }
@@ -27,7 +29,7 @@ public final class StepTimer<T> implements Callback<T> {
         if (isDone) {
             return;
         }
-        long nowNanos = platform.loop().getNanoTime();
+        long nowNanos = clock.getNanoTime();
         if (step != null) {
             platform.stepDurations().getHistogram(step).addDuration(nowNanos - stepStartNanos);
             callback.handleStepEnd(step, nowNanos - stepStartNanos);

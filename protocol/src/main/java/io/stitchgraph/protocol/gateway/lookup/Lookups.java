@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Combines the point reads of one loop iteration into one call for each shard and kind. Owned by the event loop. */
 public final class Lookups {
     private static final int MAX_BATCH_ITEMS = 1024;
+    private static final int TYPICAL_LABEL_BYTES = 8;
+    private static final int TYPICAL_KEY_BYTES = 32;
 
     /** Receives results. index is the one given with the lookup, and version is the replica's. */
     public interface Listener extends ItemBatch.Owner {
@@ -46,11 +48,13 @@ public final class Lookups {
         final int shardId;
         final boolean isSummary;
         final boolean isLatest;
-        final ByteWriter items = new ByteWriter(128);
+        final ByteWriter items;
         final LongArrayList labels = new LongArrayList();
         long minVersion;
 
-        Batch(int shardId, boolean isSummary, boolean isLatest) {
+        Batch(int shardId, boolean isSummary, boolean isLatest, int expectedCount) {
+            super(expectedCount);
+            items = new ByteWriter(expectedCount * (isSummary ? TYPICAL_LABEL_BYTES : TYPICAL_KEY_BYTES));
             this.shardId = shardId;
             this.isSummary = isSummary;
             this.isLatest = isLatest;
@@ -101,6 +105,9 @@ public final class Lookups {
     /** The batch that takes the next item, by shard and kind. */
     private final @Nullable Batch[] openBatches;
 
+    /** The size of the last batch of each slot, which predicts that of the next. */
+    private final int[] lastItemCounts;
+
     private final List<Batch> unsentBatches = new ArrayList<>();
 
     public Lookups(ServerContext context, Dispatcher dispatcher, HeavyCache heavyCache) {
@@ -109,24 +116,43 @@ public final class Lookups {
         this.dispatcher = dispatcher;
         flush = new CoalescingTask(context, this::sendBatches);
         openBatches = new Batch[4 * context.settings().shardCount()];
+        lastItemCounts = new int[openBatches.length];
     }
 
-    void findNode(byte[] key, long keyHash, At at, Listener listener, int index) {
-        findNode(key, keyHash, at, /* requestsSummary= */ false, listener, index);
+    /** Returns true if the key with keyHash is normally looked up on this server. */
+    public boolean isLocal(long keyHash) {
+        return context.view().getNearestHost(context.partitioner().getShard(keyHash)) == context.serverId();
     }
 
-    public void findNode(byte[] key, long keyHash, At at, boolean requestsSummary, Listener listener, int index) {
+    /** The key is a range of array. */
+    public void findNode(
+            byte[] array,
+            int offset,
+            int length,
+            long keyHash,
+            At at,
+            boolean requestsSummary,
+            Listener listener,
+            int index) {
         startItem(context.partitioner().getShard(keyHash), false, at, listener, index)
                 .items
                 .writeBoolean(requestsSummary)
-                .writeBytes(key);
+                .writeBytes(array, offset, length);
     }
 
     /** Passes listener each key's index in keys. */
     public void findNodes(List<byte[]> keys, At at, Listener listener) {
         for (int index = 0; index < keys.size(); index++) {
             byte[] key = keys.get(index);
-            findNode(key, context.partitioner().hashKey(key), at, listener, index);
+            findNode(
+                    key,
+                    0,
+                    key.length,
+                    context.partitioner().hashKey(key),
+                    at,
+                    /* requestsSummary= */ false,
+                    listener,
+                    index);
         }
     }
 
@@ -144,7 +170,7 @@ public final class Lookups {
         int slot = getSlot(shardId, isSummary, at.isLatest());
         Batch batch = openBatches[slot];
         if (batch == null || batch.owners.size() == MAX_BATCH_ITEMS) {
-            batch = new Batch(shardId, isSummary, at.isLatest());
+            batch = new Batch(shardId, isSummary, at.isLatest(), lastItemCounts[slot] + 4);
             openBatches[slot] = batch;
             unsentBatches.add(batch);
             flush.runSoon();
@@ -159,7 +185,9 @@ public final class Lookups {
 
     private void sendBatches() {
         for (Batch batch : unsentBatches) {
-            openBatches[getSlot(batch.shardId, batch.isSummary, batch.isLatest)] = null;
+            int slot = getSlot(batch.shardId, batch.isSummary, batch.isLatest);
+            openBatches[slot] = null;
+            lastItemCounts[slot] = batch.owners.size();
             var lookup =
                     new GroupRequest.Lookup(batch.isSummary, batch.isLatest, batch.minVersion, Bytes.wrap(batch.items));
             dispatcher.startCall(batch.shardId, lookup, batch);

@@ -30,7 +30,7 @@ public final class ComponentReads {
                 services.context(),
                 services.bulkReads(),
                 keys,
-                key -> key.length,
+                index -> keys.get(index).length,
                 (slice, isLast, earlier, onResult) -> {
                     ReadMode firstMode = mode instanceof ReadMode.Stale && !isLast ? ReadMode.FRESH : mode;
                     return createRead(

@@ -50,13 +50,18 @@ public final class NodeReader implements Lookups.Listener {
     }
 
     public void startEarly() {
-        hasStartedEarly = true;
-        for (int index = 0; index < keys.size(); index++) {
-            findNode(index, Lookups.At.ANY_VERSION);
+        for (int index = 0; index < nodes.length; index++) {
+            startFromLookup(index);
         }
     }
 
-    /** Starts early from facts that the caller has read, and takes ownership of them. Call it for every key. */
+    /** Starts early for one key. Call this or {@link #startFromFacts} for every key. */
+    public void startFromLookup(int index) {
+        hasStartedEarly = true;
+        findNode(index, Lookups.At.ANY_VERSION);
+    }
+
+    /** Starts early from facts that the caller has read, and takes ownership of them.  */
     public void startFromFacts(int index, LookupResult facts) {
         hasStartedEarly = true;
         nodes[index] = facts;
@@ -65,7 +70,11 @@ public final class NodeReader implements Lookups.Listener {
 
     /** Reads at exactly version. */
     public void readAt(long version, Consumer<NodeReader> onDone) {
-        runAfterLookups(() -> readExactly(version, onDone));
+        if (pendingCount == 0) {
+            readExactly(version, onDone);
+        } else {
+            onLookupsDone = () -> readExactly(version, onDone);
+        }
     }
 
     /** Reads at minVersion, or at a later version that the root has published and the early lookups may have seen. */
@@ -158,7 +167,11 @@ public final class NodeReader implements Lookups.Listener {
                 findNode(index, at);
             }
         }
-        runAfterLookups(() -> onDone.accept(this));
+        if (pendingCount == 0) {
+            onDone.accept(this);
+        } else {
+            onLookupsDone = () -> onDone.accept(this);
+        }
     }
 
     private void findNode(int index, Lookups.At at) {
@@ -166,7 +179,7 @@ public final class NodeReader implements Lookups.Listener {
         long hash = services.context().partitioner().hashKey(key);
         nodes[index] = new LookupResult(hash);
         pendingCount++;
-        services.lookups().findNode(key, hash, at, purpose != Purpose.LABELS, this, index);
+        services.lookups().findNode(key, 0, key.length, hash, at, purpose != Purpose.LABELS, this, index);
     }
 
     /** Completes the node's facts at their version, if the purpose needs a summary that they lack. */

@@ -36,7 +36,7 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     private boolean hasNewConfirmation;
 
     public Read(Services services, ReadMode mode, Body<T> body, Callback<T> callback) {
-        var stepTimer = new StepTimer<>(services.context().platform(), callback);
+        var stepTimer = new StepTimer<>(services.context().platform(), services.clock(), callback);
         super(stepTimer);
         timer = stepTimer;
         this.services = services;

@@ -3,13 +3,13 @@ package io.stitchgraph.protocol.gateway.write;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Dispatcher;
-import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.call.ItemBatch;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,47 +19,49 @@ import org.jspecify.annotations.Nullable;
 final class Appends {
     private static final int TARGET_BATCH_BYTES = 256 << 10;
 
-    /** Edges of one request that stay in one batch, and so get one version or expire together. */
-    interface Part {
-        Request<?> getRequest();
-
+    /** A write. Each of its parts stays in one batch, and so gets one version or expires as a whole. */
+    interface Write extends ItemBatch.Owner {
         /** Returns the shard that logs the edges if no shard of this server can. */
         int getDefaultShardId();
 
-        boolean hasKeyOf(int shardId);
+        boolean hasKeyOf(int part, int shardId);
 
-        void addEdges(WriteBatchBuilder builder);
+        void addEdges(int part, WriteBatchBuilder builder);
 
         void handleStored(long version);
 
         /** The edges belong to no version, and must be resolved again at minVersion or later. */
-        void handleExpired(long minVersion);
+        void handleExpired(int part, long minVersion);
     }
 
-    private final class Batch implements Call {
+    private final class Batch extends ItemBatch<Write> {
         final int shardId;
-        final WriteBatchBuilder builder = new WriteBatchBuilder();
-        final List<Part> parts = new ArrayList<>();
+
+        /** Null once the batch is sent. */
+        @Nullable
+        WriteBatchBuilder builder;
 
         Batch(int shardId) {
             this.shardId = shardId;
+            builder = spareBuilder == null ? new WriteBatchBuilder() : spareBuilder;
+            spareBuilder = null;
         }
 
-        @Override
-        public boolean isAbandoned() {
-            return parts.stream().allMatch(part -> part.getRequest().isDone());
+        WriteBatchBuilder getBuilder() {
+            return Objects.requireNonNull(builder);
         }
 
         @Override
         public void handleResponse(CallResponse response) {
-            for (Part part : parts) {
-                if (part.getRequest().isDone()) {
+            for (int item = 0; item < owners.size(); item++) {
+                Write write = owners.get(item);
+                if (write.getRequest().isDone()) {
                     continue;
                 }
                 switch (response.status()) {
-                    case OK -> part.handleStored(response.value());
-                    case OUTBOX_FULL -> handleFullOutbox(part, (int) response.value());
-                    default -> part.handleExpired(response.value());
+                    case OK -> write.handleStored(response.value());
+                    case OUTBOX_FULL -> handleFullOutbox(write, indexes.getInt(item), (int) response.value());
+                    default -> write.handleExpired(indexes.getInt(item), response.value());
                 }
             }
         }
@@ -67,20 +69,21 @@ final class Appends {
         /** A write must not fail for a shard that it does not need. If both copies commit, the second adds nothing. */
         @Override
         public void handleFailure(ErrorCode code, String message) {
-            for (Part part : parts) {
-                if (code != ErrorCode.UNAVAILABLE || shardId == part.getDefaultShardId()) {
-                    part.getRequest().fail(code, message);
-                } else if (!part.getRequest().isDone()) {
-                    addPart(part.getDefaultShardId(), part);
+            for (int item = 0; item < owners.size(); item++) {
+                Write write = owners.get(item);
+                if (code != ErrorCode.UNAVAILABLE || shardId == write.getDefaultShardId()) {
+                    write.getRequest().fail(code, message);
+                } else if (!write.getRequest().isDone()) {
+                    addPart(write.getDefaultShardId(), write, indexes.getInt(item));
                 }
             }
         }
 
-        private void handleFullOutbox(Part part, int destinationId) {
-            if (part.hasKeyOf(destinationId)) {
-                part.getRequest().fail(ErrorCode.RESOURCE_EXHAUSTED, "shard " + destinationId + " is overloaded");
+        private void handleFullOutbox(Write write, int part, int destinationId) {
+            if (write.hasKeyOf(part, destinationId)) {
+                write.getRequest().fail(ErrorCode.RESOURCE_EXHAUSTED, "shard " + destinationId + " is overloaded");
             } else {
-                addPart(shardId, part);
+                addPart(shardId, write, part);
             }
         }
     }
@@ -91,6 +94,7 @@ final class Appends {
     private final CoalescingTask flush;
     private final @Nullable Batch[] openBatches;
     private final List<Batch> unsentBatches = new ArrayList<>();
+    private @Nullable WriteBatchBuilder spareBuilder;
 
     Appends(ServerContext context, Dispatcher dispatcher, LogSelector selector) {
         this.context = context;
@@ -105,23 +109,27 @@ final class Appends {
     }
 
     /** shardId is a result of {@link LogSelector#selectShard}. */
-    void addPart(int shardId, Part part) {
+    void addPart(int shardId, Write write, int part) {
         Batch batch = openBatches[shardId];
-        if (batch == null || batch.builder.getByteCount() >= TARGET_BATCH_BYTES) {
+        if (batch == null || batch.getBuilder().getByteCount() >= TARGET_BATCH_BYTES) {
             batch = new Batch(shardId);
             openBatches[shardId] = batch;
             unsentBatches.add(batch);
             flush.runSoon();
         }
-        batch.parts.add(part);
-        part.addEdges(batch.builder);
+        batch.addItem(write, part);
+        write.addEdges(part, batch.getBuilder());
     }
 
     private void sendBatches() {
         for (Batch batch : unsentBatches) {
             openBatches[batch.shardId] = null;
-            dispatcher.startCall(batch.shardId, new GroupRequest.Append(batch.builder.buildBatch(context)), batch);
+            var append = new GroupRequest.Append(batch.getBuilder().takeBatch(context));
+            spareBuilder = batch.builder;
+            batch.builder = null;
+            dispatcher.startCall(batch.shardId, append, batch);
         }
         unsentBatches.clear();
+        selector.clearSelections();
     }
 }

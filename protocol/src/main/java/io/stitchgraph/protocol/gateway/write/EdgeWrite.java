@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.gateway.write;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.EdgeList;
 import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
@@ -14,10 +15,9 @@ import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.NodeReader;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.metadata.RestoreState;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,80 +30,33 @@ import org.jspecify.annotations.Nullable;
  *   <li>The check starts from the results of step 1 while the edges commit, and ends at their version.
  * </ol>
  */
-final class EdgeWrite extends Request<Components> {
+final class EdgeWrite extends Request<Components> implements Resolution.Owner, Appends.Write, Consumer<NodeReader> {
     /**
-     * A write of up to this many edges is one {@link Part}, and so is atomic. A larger one is a batch, for whose edges
+     * A write of up to this many edges is one part of an append, and so is atomic. A larger one is a batch, for whose edges
      * reading ahead would cost more than it saves.
      */
     private static final int MAX_PAYMENT_EDGES = 16;
 
-    private final class Part implements Appends.Part {
-        private final int[] edgeIndexes;
-        private final Resolution lookups;
-        private final int defaultShardId;
-
-        Part(int[] edgeIndexes, Resolution lookups, int defaultShardId) {
-            this.edgeIndexes = edgeIndexes;
-            this.lookups = lookups;
-            this.defaultShardId = defaultShardId;
-        }
-
-        @Override
-        public Request<?> getRequest() {
-            return EdgeWrite.this;
-        }
-
-        @Override
-        public int getDefaultShardId() {
-            return defaultShardId;
-        }
-
-        @Override
-        public boolean hasKeyOf(int shardId) {
-            return IntStream.of(edgeIndexes)
-                    .flatMap(edge -> IntStream.of(keys.getSource(edge), keys.getTarget(edge)))
-                    .anyMatch(key -> services.context().partitioner().getShard(keys.getHash(key)) == shardId);
-        }
-
-        @Override
-        public void addEdges(WriteBatchBuilder builder) {
-            for (int edge : edgeIndexes) {
-                builder.addEdge(
-                        edges.get(edge),
-                        lookups.getPairFacts(keys.getSource(edge)),
-                        lookups.getPairFacts(keys.getTarget(edge)));
-            }
-        }
-
-        @Override
-        public void handleStored(long storedVersion) {
-            version = Math.max(version, storedVersion);
-            finishPart();
-        }
-
-        @Override
-        public void handleExpired(long minVersion) {
-            services.blocks().requireVersion(minVersion);
-            at = new Lookups.At(Math.max(at.version(), minVersion), true);
-            roundEdges.addElements(roundEdges.size(), edgeIndexes);
-            finishPart();
-        }
-    }
-
     private final Services services;
     private final Appends appends;
     private final StepTimer<Components> timer;
-    private final List<Edge> edges;
+    private final EdgeList edges;
     private final List<byte[]> checkKeys;
     private final @Nullable WriteObserver observer;
-    private final WriteKeys keys;
-    private final NodeReader check;
-    /** The edges of this round. Once they are appended, it collects those that expire. */
-    private final IntArrayList roundEdges;
+
+    /** The lookups of the edges of this round. */
+    private @Nullable Resolution resolution;
+
+    /** The edges for the next round. */
+    private EdgeList.@Nullable Builder expiredEdges;
 
     private Lookups.At at = Lookups.At.ANY_VERSION;
-    private @Nullable Resolution resolution;
-    private boolean hasStartedCheck;
+
+    /** For each key of the check, its index in the {@link WriteKeys} of the first round. */
+    private final int[] checkIndexes;
+
+    private @Nullable NodeReader check;
+    private int defaultShardId;
     private int pendingPartCount;
     private long version;
 
@@ -113,28 +66,28 @@ final class EdgeWrite extends Request<Components> {
             List<Edge> edges,
             List<byte[]> checkKeys,
             Callback<Components> callback) {
-        var stepTimer = new StepTimer<>(services.context().platform(), callback);
+        var stepTimer = new StepTimer<>(services.context().platform(), services.clock(), callback);
         super(stepTimer);
         timer = stepTimer;
         this.services = services;
         this.appends = appends;
-        this.edges = edges;
+        this.edges = EdgeList.copyOf(edges);
         this.checkKeys = checkKeys;
         observer = callback instanceof WriteObserver writeObserver ? writeObserver : null;
-        keys = new WriteKeys(services.context().partitioner(), edges, checkKeys);
-        roundEdges = new IntArrayList(edges.size());
-        check = new NodeReader(services, this, checkKeys, NodeReader.Purpose.COUNTS);
+        checkIndexes = new int[checkKeys.size()];
     }
 
     @Override
     public void start() {
-        for (int edge = 0; edge < edges.size(); edge++) {
-            roundEdges.add(edge);
-        }
-        resolveEdges();
+        resolveEdges(edges);
     }
 
-    private void resolveEdges() {
+    @Override
+    public Request<?> getRequest() {
+        return this;
+    }
+
+    private void resolveEdges(EdgeList roundEdges) {
         if (services.blocks().namesBlockedNode(edges)) {
             BlockedEdgeWrite.continueWrite(
                     services,
@@ -145,57 +98,126 @@ final class EdgeWrite extends Request<Components> {
             return;
         }
         timer.startStep(TimedStep.LOOKUP);
+        var round = new Resolution(services, this, roundEdges, at);
+        resolution = round;
         boolean isPayment = edges.size() <= MAX_PAYMENT_EDGES && !checkKeys.isEmpty();
-        resolution = new Resolution(services, this, keys, roundEdges, at, isPayment, this::appendEdges);
-        resolution.start(hasStartedCheck ? 0 : checkKeys.size());
+        for (int position = 0; check == null && position < checkIndexes.length; position++) {
+            byte[] key = checkKeys.get(position);
+            checkIndexes[position] = round.getKeys()
+                    .findKey(key, services.context().partitioner().hashKey(key));
+            if (checkIndexes[position] != WriteKeys.NO_KEY) {
+                round.markChecked(checkIndexes[position]);
+            }
+        }
+        round.start(isPayment);
     }
 
-    private void appendEdges() {
+    @Override
+    public void handleResolved() {
         timer.startStep(TimedStep.COMMIT);
-        Resolution facts = Objects.requireNonNull(resolution);
-        int defaultShardId = appends.getSelector().findDefaultShard(keys);
-        int shardId = appends.getSelector().selectShard(defaultShardId);
-        for (int start = 0; start < roundEdges.size(); start += MAX_PAYMENT_EDGES) {
-            int[] edgeIndexes = Arrays.copyOfRange(
-                    roundEdges.elements(), start, Math.min(start + MAX_PAYMENT_EDGES, roundEdges.size()));
-            pendingPartCount++;
-            appends.addPart(shardId, new Part(edgeIndexes, facts, defaultShardId));
+        Resolution round = getResolution();
+        if (check == null) {
+            releaseItems(edges.size(), round.getPairCount());
         }
-        roundEdges.clear();
-        facts.runWhenComplete(this::startCheck);
+        defaultShardId = appends.getSelector()
+                .findDefaultShard(round.getKeys(), services.clock().getNanoTime());
+        int shardId = appends.getSelector().selectShard(defaultShardId);
+        pendingPartCount = Math.ceilDiv(round.getEdges().size(), MAX_PAYMENT_EDGES);
+        for (int part = 0; part < pendingPartCount; part++) {
+            appends.addPart(shardId, this, part);
+        }
     }
 
-    private void startCheck() {
-        if (hasStartedCheck) {
-            return;
+    @Override
+    public void handleLookupsDone() {
+        startCheck();
+    }
+
+    @Override
+    public int getDefaultShardId() {
+        return defaultShardId;
+    }
+
+    @Override
+    public boolean hasKeyOf(int part, int shardId) {
+        WriteKeys keys = getResolution().getKeys();
+        return IntStream.range(2 * getFirstEdge(part), 2 * getFirstEdge(part + 1))
+                .anyMatch(endpoint ->
+                        services.context().partitioner().getShard(keys.getHash(keys.getKey(endpoint))) == shardId);
+    }
+
+    @Override
+    public void addEdges(int part, WriteBatchBuilder builder) {
+        getResolution().addEdges(builder, getFirstEdge(part), getFirstEdge(part + 1));
+    }
+
+    @Override
+    public void handleStored(long storedVersion) {
+        version = Math.max(version, storedVersion);
+        finishPart();
+    }
+
+    @Override
+    public void handleExpired(int part, long minVersion) {
+        services.blocks().requireVersion(minVersion);
+        at = new Lookups.At(Math.max(at.version(), minVersion), true);
+        if (expiredEdges == null) {
+            expiredEdges = new EdgeList.Builder(0);
         }
-        hasStartedCheck = true;
-        if (observer != null && Objects.requireNonNull(resolution).mayReachBan()) {
-            observer.handlePossibleBan();
+        getResolution()
+                .getEdges()
+                .subList(getFirstEdge(part), getFirstEdge(part + 1))
+                .forEach(expiredEdges::addEdge);
+        finishPart();
+    }
+
+    private Resolution getResolution() {
+        return Objects.requireNonNull(resolution);
+    }
+
+    private int getFirstEdge(int part) {
+        return Math.min(part * MAX_PAYMENT_EDGES, getResolution().getEdges().size());
+    }
+
+    /** Starts the check in the first round, unless it has started. */
+    private NodeReader startCheck() {
+        if (check == null) {
+            if (observer != null && getResolution().mayReachBan()) {
+                observer.handlePossibleBan();
+            }
+            check = new NodeReader(services, this, checkKeys, NodeReader.Purpose.COUNTS);
+            for (int position = 0; position < checkIndexes.length; position++) {
+                if (checkIndexes[position] == WriteKeys.NO_KEY) {
+                    check.startFromLookup(position);
+                } else {
+                    LookupResult facts = getResolution().copyFacts(checkIndexes[position]);
+                    facts.willExist = true;
+                    check.startFromFacts(position, facts);
+                }
+            }
         }
-        for (int position = 0; position < checkKeys.size(); position++) {
-            int key = keys.getCheckKey(position);
-            LookupResult facts = Objects.requireNonNull(resolution).copyCheckFacts(key);
-            facts.willExist = keys.isEndpoint(key);
-            check.startFromFacts(position, facts);
-        }
+        return check;
     }
 
     private void finishPart() {
         if (--pendingPartCount > 0) {
             return;
         }
-        startCheck();
-        if (roundEdges.isEmpty()) {
+        NodeReader reader = startCheck();
+        if (expiredEdges == null) {
             services.context().view().observeVersion(version);
             timer.startStep(TimedStep.CHECK);
-            check.readAt(version, this::completeCheck);
+            reader.readAt(version, this);
         } else {
-            resolveEdges();
+            EdgeList roundEdges = expiredEdges.build();
+            expiredEdges = null;
+            resolveEdges(roundEdges);
         }
     }
 
-    private void completeCheck(NodeReader reader) {
+    /** Completes the check. */
+    @Override
+    public void accept(NodeReader reader) {
         version = reader.getVersion();
         services.context().addCount(Counter.EDGES_WRITTEN, edges.size());
         services.metadataBarrier().runWhenKnown(this, version, () -> sendResult(reader));

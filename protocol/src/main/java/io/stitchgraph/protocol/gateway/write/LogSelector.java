@@ -1,12 +1,19 @@
 package io.stitchgraph.protocol.gateway.write;
 
 import io.stitchgraph.protocol.cluster.ServerContext;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /** Chooses the shard that logs a write of edges. No safety property depends on the choice. Owned by the event loop. */
 final class LogSelector {
     private final ServerContext context;
     private final IntPredicate acceptsWrites;
+
+    /** The results of selectShard since the last batches were sent, by defaultShardId. */
+    private final Int2IntOpenHashMap selections = new Int2IntOpenHashMap();
+
+    private final IntUnaryOperator rankShards = this::findBestShard;
 
     /** acceptsWrites tests whether this server's replica of a shard is in contact with a leader and a majority. */
     LogSelector(ServerContext context, IntPredicate acceptsWrites) {
@@ -19,6 +26,14 @@ final class LogSelector {
      * anyway. defaultShardId wins a tie, and is the result if there is neither, or if it is suspended.
      */
     int selectShard(int defaultShardId) {
+        return selections.computeIfAbsent(defaultShardId, rankShards);
+    }
+
+    void clearSelections() {
+        selections.clear();
+    }
+
+    private int findBestShard(int defaultShardId) {
         if (isSuspended(defaultShardId)) {
             return defaultShardId;
         }
@@ -39,9 +54,10 @@ final class LogSelector {
      * Returns the shard of the first source, unless the shard of any source or target is suspended. That shard could never
      * list the edge, so it must refuse the write.
      */
-    int findDefaultShard(WriteKeys keys) {
-        if (context.view().hasSuspendedGroup(context.getNanoTime())) {
-            for (int key = 0; keys.isEndpoint(key); key++) {
+    int findDefaultShard(WriteKeys keys, long nowNanos) {
+        if (context.view().hasSuspendedGroup(nowNanos)) {
+            for (int endpoint = 0; endpoint < keys.getEndpointCount(); endpoint++) {
+                int key = keys.getKey(endpoint);
                 if (isSuspended(getShard(keys, key))) {
                     return getShard(keys, key);
                 }

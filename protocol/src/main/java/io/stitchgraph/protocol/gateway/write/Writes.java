@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.gateway.write;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.EdgeList;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
@@ -60,15 +61,13 @@ public final class Writes {
     }
 
     public void writeEdges(
-            List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback) {
-        if (refuseForExhaustion(false, edges.size(), callback)) {
+            List<Edge> givenEdges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback) {
+        if (refuseForExhaustion(false, givenEdges.size(), callback)) {
             return;
         }
-        int itemCount = edges.size() + checkKeys.size();
-        long byteCount = Admission.countKeyBytes(checkKeys);
-        for (Edge edge : edges) {
-            byteCount += countBytes(edge);
-        }
+        int itemCount = givenEdges.size() + checkKeys.size();
+        EdgeList edges = EdgeList.copyOf(givenEdges);
+        long byteCount = Admission.countKeyBytes(checkKeys) + edges.getByteCount();
         if (itemCount <= CheckActivity.MAX_CHECK_ITEMS) {
             services.checks().recordCheck();
             startWrite(
@@ -92,7 +91,7 @@ public final class Writes {
                     context,
                     services.bulkWrites(),
                     edges,
-                    Writes::countBytes,
+                    edges::countBytes,
                     (slice, isLast, _, onResult) -> {
                         int firstIndex = startedCount[0];
                         startedCount[0] += slice.size();
@@ -133,7 +132,7 @@ public final class Writes {
                         context,
                         services.bulkWrites(),
                         keys,
-                        key -> key.length,
+                        index -> keys.get(index).length,
                         (slice, _, _, onResult) -> createWrite.apply(slice, onResult),
                         BanResult::mergeWith,
                         callback);
@@ -148,7 +147,7 @@ public final class Writes {
                 context,
                 services.bulkWrites(),
                 keys,
-                key -> key.length,
+                index -> keys.get(index).length,
                 (slice, _, _, onResult) -> new NodeWrite(services, slice, onResult),
                 Math::max,
                 callback);
@@ -166,6 +165,7 @@ public final class Writes {
                 write,
                 Admission.computeCost(
                         isYielding ? YIELDING_COST_FACTOR * itemCount : itemCount, byteCount, costLimit, byteLimit),
+                Admission.computeCost(0, byteCount, costLimit, byteLimit),
                 costLimit,
                 timeoutMillis);
     }
@@ -189,9 +189,5 @@ public final class Writes {
                 / context.view().getPlacement().servers().size()
                 / 2;
         return Math.clamp(windowShare, minLimit, MAX_COST_LIMIT);
-    }
-
-    private static int countBytes(Edge edge) {
-        return edge.source().length + edge.target().length + edge.type().length;
     }
 }

@@ -18,6 +18,7 @@ import io.stitchgraph.protocol.shard.label.LabelStore;
 import io.stitchgraph.protocol.shard.log.ShardLog;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.storage.edge.EdgeStore;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -39,6 +40,9 @@ public final class ShardReader {
     private final NodeBatch nodeBatch = new NodeBatch();
     /** For each key of nodeBatch, the version at which its summary is requested, or NO_SUMMARY. */
     private final LongArrayList summaryVersions = new LongArrayList();
+
+    /** The result of findReadyIndex for each home shard that the current lookup has needed. */
+    private final Int2ObjectOpenHashMap<@Nullable LabelIndex> homeIndexes = new Int2ObjectOpenHashMap<>(4);
 
     public ShardReader(
             Replica replica, DeltaFollower follower, ShardLog log, IntFunction<@Nullable ShardReader> localReaders) {
@@ -113,14 +117,25 @@ public final class ShardReader {
         return isServing() && follower.getGuard().isInRootHistory() ? log.getEdgeStore() : null;
     }
 
-    /** Returns null unless this replica can answer at once. */
-    private @Nullable Summary findSummary(long label, long version) {
+    /** Returns null unless this replica can answer at once for every version up to version. */
+    private @Nullable LabelIndex findReadyIndex(long version) {
         return follower.hasApplied(version)
                         && isServing()
                         && follower.getGuard().isInRootHistory()
-                        && follower.getLabels().getIndex(version).findSummary(label, version) instanceof Summary summary
-                ? summary
+                ? follower.getLabels().getIndex(version)
                 : null;
+    }
+
+    /** Returns null unless a replica on this server has the summary of label at once. maxVersion is the same in one lookup. */
+    private @Nullable Summary findLocalSummary(long label, long version, long maxVersion) {
+        int homeId = Labels.getHomeShard(label);
+        LabelIndex index = homeIndexes.get(homeId);
+        if (index == null && !homeIndexes.containsKey(homeId)) {
+            ShardReader home = localReaders.apply(homeId);
+            index = home == null ? null : home.findReadyIndex(maxVersion);
+            homeIndexes.put(homeId, index);
+        }
+        return index != null && index.findSummary(label, version) instanceof Summary summary ? summary : null;
     }
 
     public static void refuse(Caller caller) {
@@ -138,19 +153,19 @@ public final class ShardReader {
             nodeBatch.addKey(items.getArray(), items.skipBytes(length), length, version);
         }
         labels.findNodes(nodeBatch);
-        var writer = new ByteWriter(10 + 6 * nodeBatch.getCount());
+        var writer = new ByteWriter(16 + 10 * nodeBatch.getCount());
         for (int index = 0; index < nodeBatch.getCount(); index++) {
             long label = nodeBatch.getLabel(index);
             long version = summaryVersions.getLong(index);
-            ShardReader home = version == NO_SUMMARY || label == Labels.NONE
+            Summary summary = version == NO_SUMMARY || label == Labels.NONE
                     ? null
-                    : localReaders.apply(Labels.getHomeShard(label));
-            Summary summary = home == null ? null : home.findSummary(label, version);
+                    : findLocalSummary(label, version, lookup.isLatest() ? latestVersion : lookup.minVersion());
             writer.writeVarint(label << 2 | (summary != null ? 2 : 0) | (nodeBatch.isBanned(index) ? 1 : 0));
             if (summary != null) {
                 summary.encode(writer);
             }
         }
+        homeIndexes.clear();
         return Bytes.wrap(writer);
     }
 
