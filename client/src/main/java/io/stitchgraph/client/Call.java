@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -58,6 +57,9 @@ final class Call<T> {
     final CallSettings settings;
     final long deadlineNanos;
 
+    /** Belongs to {@link CallTimers}. */
+    int timerIndex = CallTimers.NO_INDEX;
+
     private final Transport transport;
     private final Operation<T> operation;
     private final Route route;
@@ -66,8 +68,8 @@ final class Call<T> {
     private final IoLoop home;
     private final Endpoint firstEndpoint;
     private @Nullable Request request;
-    private byte @Nullable [] message;
-    private @Nullable Future<?> timer;
+    private @Nullable ProtobufWriter message;
+
     private @Nullable Attempt lastAttempt;
     private @Nullable StitchgraphException lastError;
     private @Nullable StitchgraphException rejection;
@@ -94,8 +96,9 @@ final class Call<T> {
         this.startNanos = startNanos;
         deadlineNanos = startNanos + settings.timeoutNanos();
         firstEndpoint = transport.router.selectEndpoint(route);
-        boolean isStreamed = route.isStreamable() && firstEndpoint.stream != null;
-        home = isStreamed ? firstEndpoint.loop : transport.selectHttpLoop(route.isStreamable());
+        StreamConnection stream = route.isStreamable() ? firstEndpoint.selectStream() : null;
+        boolean isStreamed = stream != null;
+        home = stream != null ? stream.loop : transport.selectHttpLoop(route.isStreamable());
         CallWindow window = route.findWindow(firstEndpoint);
         lastError = window == null ? null : window.tryAcquire(startNanos);
         if (lastError != null) {
@@ -126,7 +129,8 @@ final class Call<T> {
         }
         isSubmitted = true;
         result.whenComplete((value, error) -> handleCompletion());
-        if (!home.submit(this::start)) {
+        home.submitCall(this);
+        if (transport.isClosed()) {
             fail(Transport.createClosedError());
         }
     }
@@ -148,31 +152,30 @@ final class Call<T> {
         return operation.getIdempotencyKey();
     }
 
-    byte[] getMessage() {
+    ProtobufWriter getMessage() {
         return Objects.requireNonNull(message);
     }
 
     /** Returns the timeout to send to a server. In an export it limits each stall. */
-    int getServerTimeoutMillis() {
-        long nanos = operation.getKind() == Request.Kind.STREAMING_READ
-                ? settings.timeoutNanos()
-                : deadlineNanos - System.nanoTime();
+    int getServerTimeoutMillis(long nowNanos) {
+        long nanos =
+                operation.getKind() == Request.Kind.STREAMING_READ ? settings.timeoutNanos() : deadlineNanos - nowNanos;
         return (int) Math.max(1, Math.min(MAX_SERVER_TIMEOUT_MILLIS, (nanos + 999_999) / 1_000_000));
     }
 
     /** Returns false if the call has ended or expired, so that it must not be sent. Thread-safe. */
-    synchronized boolean tryMarkSent() {
-        boolean isLive = !isFinished && !result.isDone() && System.nanoTime() - deadlineNanos < 0;
+    synchronized boolean tryMarkSent(long nowNanos) {
+        boolean isLive = !isFinished && !result.isDone() && nowNanos - deadlineNanos < 0;
         sentCount += isLive ? 1 : 0;
         return isLive;
     }
 
     void handleBody(Attempt attempt, Body body) {
-        succeed(attempt, () -> operation.decodeBody(body));
+        succeed(attempt, () -> operation.decodeBody(body), System.nanoTime());
     }
 
-    void handleMessage(Attempt attempt, Response response) {
-        home.run(() -> succeed(attempt, () -> ((StreamOperation<T>) operation).decodeMessage(response)));
+    void handleMessage(Attempt attempt, Response response, long nowNanos) {
+        home.run(() -> succeed(attempt, () -> ((StreamOperation<T>) operation).decodeMessage(response), nowNanos));
     }
 
     void handleFailure(Attempt attempt, StitchgraphException error, long retryAfterMillis) {
@@ -198,7 +201,7 @@ final class Call<T> {
             if (rejection != null) {
                 fail(rejection);
             } else {
-                startAttempt(transport.router.selectEndpoint(route), attempt.isBudgeted());
+                startAttempt(transport.router.selectEndpoint(route), attempt.isBudgeted(), System.nanoTime());
             }
         });
     }
@@ -212,13 +215,13 @@ final class Call<T> {
         }
     }
 
-    private void start() {
+    void start(long nowNanos) {
         if (transport.isClosed()) {
             fail(Transport.createClosedError());
         } else if (!result.isDone()) {
-            home.calls.add(this);
+            home.timers.addCall(this, nowNanos);
             if (lastError == null) {
-                startAttempt(firstEndpoint, false);
+                startAttempt(firstEndpoint, false, nowNanos);
             } else {
                 scheduleRetry(lastError, OVERLOAD_RETRY_MILLIS);
             }
@@ -231,9 +234,8 @@ final class Call<T> {
         }
     }
 
-    private void startAttempt(Endpoint endpoint, boolean isBudgeted) {
-        StreamConnection stream = route.isStreamable() ? endpoint.stream : null;
-        long nowNanos = System.nanoTime();
+    private void startAttempt(Endpoint endpoint, boolean isBudgeted, long nowNanos) {
+        StreamConnection stream = route.isStreamable() ? endpoint.findStream(home) : null;
         Attempt attempt = new Attempt(this, endpoint, stream != null, isBudgeted, nowNanos);
         activeAttempts.add(attempt);
         lastAttempt = attempt;
@@ -246,7 +248,7 @@ final class Call<T> {
         setTimer(hedgeDelayNanos, nowNanos);
         if (stream != null) {
             encodeMessage();
-            endpoint.loop.run(() -> stream.send(attempt));
+            stream.loop.run(() -> stream.send(attempt));
         } else if (route.server() != null || transport.discovery.isComplete()) {
             transport.getHttpPool(home, endpoint).send(attempt);
         } else {
@@ -268,15 +270,10 @@ final class Call<T> {
     }
 
     private void setTimer(long delayNanos, long nowNanos) {
-        if (timer != null) {
-            timer.cancel(false);
-        }
-        timer = home.eventLoop.schedule(
-                this::handleTimer, Math.min(delayNanos, deadlineNanos - nowNanos), TimeUnit.NANOSECONDS);
+        home.timers.setTimer(this, Math.min(delayNanos, deadlineNanos - nowNanos), nowNanos);
     }
 
-    private void handleTimer() {
-        timer = null;
+    void handleTimer() {
         long nowNanos = System.nanoTime();
         if (result.isDone()) {
             return;
@@ -298,10 +295,13 @@ final class Call<T> {
             areAllUnhealthy &= !attempt.endpoint().isHealthy();
         }
         boolean isDue = areAllUnhealthy || (route.hedgeDelay() != null && attemptCount == 1);
-        if (isDue && activeAttempts.size() < MAX_ACTIVE_ATTEMPTS && canStartAttempt()) {
+        if (isDue
+                && activeAttempts.size() < MAX_ACTIVE_ATTEMPTS
+                && transport.retryBudget.hasToken()
+                && canStartAttempt()) {
             Endpoint alternative = transport.router.selectHedgeEndpoint(route, this::isActiveOn);
             if (alternative != null && !isOverloaded(alternative, nowNanos) && transport.retryBudget.tryTakeToken()) {
-                startAttempt(alternative, false);
+                startAttempt(alternative, false, nowNanos);
                 return;
             }
         }
@@ -331,7 +331,7 @@ final class Call<T> {
             setTimer(getNextBackoffNanos(0), nowNanos);
         } else {
             Endpoint failedEndpoint = lastAttempt == null ? firstEndpoint : lastAttempt.endpoint();
-            startAttempt(transport.router.selectRetryEndpoint(route, failedEndpoint), needsToken);
+            startAttempt(transport.router.selectRetryEndpoint(route, failedEndpoint), needsToken, nowNanos);
         }
     }
 
@@ -392,18 +392,21 @@ final class Call<T> {
         return delayNanos + ThreadLocalRandom.current().nextLong(delayNanos / 4 + 1);
     }
 
-    private void succeed(Attempt attempt, Supplier<T> decoder) {
+    private void succeed(Attempt attempt, Supplier<T> decoder, long nowNanos) {
         if (result.isDone()) {
             return;
         }
         lastAttempt = attempt;
         HedgeDelay hedgeDelay = route.hedgeDelay();
         if (hedgeDelay != null) {
-            hedgeDelay.recordLatency(System.nanoTime() - startNanos);
+            hedgeDelay.recordLatency(nowNanos - startNanos);
+            if (attempt.isStreamed()) {
+                home.pacer.recordLatency(nowNanos - startNanos);
+            }
         }
         CallWindow window = route.findWindow(attempt.endpoint());
         if (window != null) {
-            window.recordSuccess(System.nanoTime());
+            window.recordSuccess(nowNanos);
         }
         if (attempt.isBudgeted()) {
             // A retry that succeeds was no waste, so the calls that an outage has delayed can all follow it.
@@ -492,12 +495,7 @@ final class Call<T> {
         transport.releaseCall();
         releaseWindow(/* isTimeout= */ false);
         if (isSubmitted) {
-            home.run(() -> {
-                home.calls.remove(this);
-                if (timer != null) {
-                    timer.cancel(false);
-                }
-            });
+            home.run(() -> home.timers.removeCall(this));
         }
         CallListener listener = settings.listener();
         if (listener != null) {

@@ -2,6 +2,10 @@ package io.stitchgraph.client;
 
 import io.stitchgraph.schema.Routing;
 import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +25,7 @@ final class Endpoint {
     }
 
     final URI url;
-    /** The thread of the stream. */
+    /** The thread of the main stream. */
     final IoLoop loop;
 
     // A server that lacks disk space refuses only writes.
@@ -32,8 +36,13 @@ final class Endpoint {
     private volatile Health health = Health.HEALTHY;
     private volatile long lastAnswerNanos = System.nanoTime();
 
-    /** The stream that takes new calls. */
+    /** The main stream. Without it, the server takes no streamed calls. */
     volatile @Nullable StreamConnection stream;
+
+    /** The streams that share a high rate of calls with the main one, each on another loop. */
+    final List<StreamConnection> extraStreams = new CopyOnWriteArrayList<>();
+
+    final LongAdder streamedCallCount = new LongAdder();
 
     /** The last routing that this server sent. It is null until the server has proved to be of the cluster. */
     volatile @Nullable Routing routing;
@@ -66,6 +75,33 @@ final class Endpoint {
         this.promptNanos = promptNanos;
     }
 
+    /** Returns a random one of the streams, or null. */
+    @Nullable
+    StreamConnection selectStream() {
+        StreamConnection selected = stream;
+        if (selected != null && !extraStreams.isEmpty()) {
+            int count = 1;
+            for (StreamConnection extra : extraStreams) {
+                selected = ThreadLocalRandom.current().nextInt(++count) == 0 ? extra : selected;
+            }
+        }
+        return selected;
+    }
+
+    /** Returns the stream on preferredLoop, or else the main one. */
+    @Nullable
+    StreamConnection findStream(IoLoop preferredLoop) {
+        StreamConnection main = stream;
+        if (main != null && preferredLoop != loop) {
+            for (StreamConnection extra : extraStreams) {
+                if (extra.loop == preferredLoop) {
+                    return extra;
+                }
+            }
+        }
+        return main;
+    }
+
     Health getHealth() {
         return health;
     }
@@ -87,10 +123,12 @@ final class Endpoint {
     }
 
     /** Only a prompt answer restores the health, so a server gets no calls while it works off a pause's backlog. */
-    void recordResponse(long sentNanos, boolean isRefusal) {
-        long nowNanos = System.nanoTime();
+    void recordResponse(long sentNanos, boolean isRefusal, long nowNanos) {
         if (!isRefusal) {
-            lastAnswerNanos = nowNanos;
+            // The responses of one read share nowNanos, and a store would take the cache line from the callers.
+            if (lastAnswerNanos != nowNanos) {
+                lastAnswerNanos = nowNanos;
+            }
             if (health != Health.HEALTHY && nowNanos - sentNanos <= promptNanos) {
                 health = Health.HEALTHY;
             }

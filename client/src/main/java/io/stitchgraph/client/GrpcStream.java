@@ -22,8 +22,8 @@ final class GrpcStream extends Http2FrameAdapter {
         /** Precedes the first message, unless the server lacks {@link ClusterBinding#HEADER}. */
         void handleClusterHeader(String clusterId);
 
-        /** message is valid only during this call. */
-        void handleMessage(ByteBuf message) throws IOException;
+        /** array is valid only during this call. The messages of one frame share nowNanos. */
+        void handleMessage(byte[] array, int offset, int length, long nowNanos) throws IOException;
 
         /** Answers {@link #sendPing}. */
         void handleRoundTrip(long roundTripNanos);
@@ -37,7 +37,7 @@ final class GrpcStream extends Http2FrameAdapter {
 
     private static final String PATH = "/stitchgraph.v1.Stitchgraph/Exchange";
     private static final int STREAM_ID = 3;
-    private static final int PREFIX_BYTES = 5;
+    private static final int PREFIX_BYTES = ProtobufWriter.FRAME_PREFIX_BYTES;
     private static final int MAX_MESSAGE_BYTES = 16 << 20;
     private static final int WINDOW_BYTES = 16 << 20;
 
@@ -47,6 +47,7 @@ final class GrpcStream extends Http2FrameAdapter {
     /** The received bytes of a message that is not yet complete. */
     private final ByteBuf input = Unpooled.buffer();
 
+    private final ProtobufWriter output = new ProtobufWriter(1024);
     private boolean isClosed;
 
     GrpcStream(Channel channel, URI url, @Nullable String authorization, Listener listener) {
@@ -81,22 +82,28 @@ final class GrpcStream extends Http2FrameAdapter {
         channel.flush();
     }
 
-    /** Appends one message that consists of two parts. */
-    static void appendMessage(ByteBuf batch, byte[] head, byte[] tail) {
-        batch.writeByte(0).writeInt(head.length + tail.length).writeBytes(head).writeBytes(tail);
+    /** Adds a request to the next batch. call has its other fields: two encoded messages in a row encode their union. */
+    void appendRequest(long id, int timeoutMillis, ProtobufWriter call) {
+        int start = output.startFrame();
+        output.writeNumber(io.stitchgraph.schema.Request.ID_FIELD_NUMBER, id)
+                .writeNumber(io.stitchgraph.schema.Request.TIMEOUT_MILLIS_FIELD_NUMBER, timeoutMillis)
+                .writeRaw(call.getArray(), call.getLength())
+                .finishFrame(start);
     }
 
-    ByteBuf allocateBuffer() {
-        return context.alloc().ioBuffer(1024);
+    int getBatchBytes() {
+        return output.getLength();
     }
 
-    /** Runs onWritten once the socket has taken all of batch. */
-    void write(ByteBuf batch, Runnable onWritten) {
-        if (!batch.isReadable()) {
-            batch.release();
+    /** Runs onWritten once the socket has taken all of the appended requests. */
+    void writeBatch(Runnable onWritten) {
+        if (output.getLength() == 0) {
             onWritten.run();
             return;
         }
+        ByteBuf batch =
+                context.alloc().ioBuffer(output.getLength()).writeBytes(output.getArray(), 0, output.getLength());
+        output.clear();
         http2.encoder()
                 .writeData(context, STREAM_ID, batch, 0, false, context.newPromise())
                 .addListener(write -> {
@@ -184,6 +191,7 @@ final class GrpcStream extends Http2FrameAdapter {
     }
 
     private void readMessages() throws IOException {
+        long nowNanos = System.nanoTime();
         while (!isClosed && input.readableBytes() >= PREFIX_BYTES) {
             int flags = input.getByte(input.readerIndex());
             long length = input.getUnsignedInt(input.readerIndex() + 1);
@@ -193,7 +201,9 @@ final class GrpcStream extends Http2FrameAdapter {
             if (input.readableBytes() < PREFIX_BYTES + length) {
                 return;
             }
-            listener.handleMessage(input.skipBytes(PREFIX_BYTES).readSlice((int) length));
+            int offset = input.arrayOffset() + input.readerIndex() + PREFIX_BYTES;
+            input.skipBytes(PREFIX_BYTES + (int) length);
+            listener.handleMessage(input.array(), offset, (int) length, nowNanos);
         }
     }
 }

@@ -79,7 +79,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             call.handleFailure(newAttempt, e, 0);
             return false;
         }
-        if (!call.tryMarkSent()) {
+        if (!call.tryMarkSent(System.nanoTime())) {
             return false;
         }
         attempt = newAttempt;
@@ -90,7 +90,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 request.method(),
                 url.getRawPath()
                         + RequestEncoder.appendParameter(
-                                request.target(), "timeoutMillis", call.getServerTimeoutMillis()),
+                                request.target(), "timeoutMillis", call.getServerTimeoutMillis(System.nanoTime())),
                 Unpooled.wrappedBuffer(request.body()));
         message.headers().add(HttpHeaderNames.HOST, url.getRawAuthority());
         if (authorization != null) {
@@ -204,7 +204,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         ResponseStream stream = new ResponseStream(channel, call.settings.timeoutNanos());
         channel.pipeline().replace(this, null, stream.createHandler());
         attempt = null;
-        pool.endpoint.recordResponse(endedAttempt.startNanos(), false);
+        pool.endpoint.recordResponse(endedAttempt.startNanos(), false, System.nanoTime());
         pool.removeConnection(this);
         boolean isLate = call.result.isDone();
         call.handleBody(endedAttempt, new Call.Body(stream));
@@ -219,7 +219,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         response = null;
         partialBody = null;
         idleSinceNanos = System.nanoTime();
-        pool.endpoint.recordResponse(endedAttempt.startNanos(), status >= 500);
+        pool.endpoint.recordResponse(endedAttempt.startNanos(), status >= 500, System.nanoTime());
         if (status < 500) {
             failingSinceNanos = null;
         } else if (failingSinceNanos == null) {

@@ -1,5 +1,9 @@
 package io.stitchgraph.client;
 
+import static io.stitchgraph.schema.Edge.SOURCE_FIELD_NUMBER;
+import static io.stitchgraph.schema.Edge.TARGET_FIELD_NUMBER;
+import static io.stitchgraph.schema.Edge.TYPE_FIELD_NUMBER;
+
 import com.google.protobuf.ByteString;
 import io.stitchgraph.schema.NodeState;
 import io.stitchgraph.schema.Response;
@@ -12,6 +16,8 @@ final class MessageCodec {
     /** No valid key or type is longer. */
     private static final int MAX_TEXT_LENGTH = 256;
 
+    private static final int TYPICAL_CALL_BYTES = 320;
+
     private MessageCodec() {}
 
     /** An empty type would become the default type, and an unpaired surrogate a '?', which names another node. */
@@ -23,12 +29,10 @@ final class MessageCodec {
         if (length == 0 || length > MAX_TEXT_LENGTH) {
             return false;
         }
-        for (int index = 0; index < length; ) {
-            int codePoint = text.codePointAt(index);
-            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-                return false;
+        for (int index = 0; index < length; index++) {
+            if (Character.isSurrogate(text.charAt(index))) {
+                return text.codePoints().noneMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE);
             }
-            index += Character.charCount(codePoint);
         }
         return true;
     }
@@ -49,8 +53,14 @@ final class MessageCodec {
         return mode instanceof ReadMode.Pinned pinned ? pinned.version() >= 0 : mode instanceof ReadMode.Fresh;
     }
 
-    static byte[] encodeCall(StreamOperation<?> operation, String requestId) {
-        return operation.encodeMessage().setRequestId(requestId).build().toByteArray();
+    /** Returns a Request without its id and timeout. */
+    static ProtobufWriter encodeCall(StreamOperation<?> operation, String requestId) {
+        var writer = new ProtobufWriter(TYPICAL_CALL_BYTES);
+        if (!requestId.isEmpty()) {
+            writer.writeText(io.stitchgraph.schema.Request.REQUEST_ID_FIELD_NUMBER, requestId);
+        }
+        operation.encodeMessage(writer);
+        return writer;
     }
 
     static List<ByteString> encodeKeys(List<String> keys) {
@@ -61,14 +71,13 @@ final class MessageCodec {
         return encodedKeys;
     }
 
-    static io.stitchgraph.schema.Edge encodeEdge(Edge edge) {
-        var message = io.stitchgraph.schema.Edge.newBuilder()
-                .setSource(ByteString.copyFromUtf8(edge.source()))
-                .setTarget(ByteString.copyFromUtf8(edge.target()));
+    static void encodeEdge(ProtobufWriter writer, int fieldNumber, Edge edge) {
+        int start = writer.startMessage(fieldNumber);
+        writer.writeText(SOURCE_FIELD_NUMBER, edge.source()).writeText(TARGET_FIELD_NUMBER, edge.target());
         if (!edge.type().equals(Edge.DEFAULT_TYPE)) {
-            message.setType(ByteString.copyFromUtf8(edge.type()));
+            writer.writeText(TYPE_FIELD_NUMBER, edge.type());
         }
-        return message.build();
+        writer.finishMessage(start);
     }
 
     static io.stitchgraph.schema.ReadMode encodeMode(ReadMode mode) {

@@ -7,6 +7,16 @@ import static io.stitchgraph.client.MessageCodec.isEncodable;
 import static io.stitchgraph.client.MessageCodec.requireResult;
 import static io.stitchgraph.client.RequestEncoder.appendReadMode;
 import static io.stitchgraph.client.RequestEncoder.encodeParameter;
+import static io.stitchgraph.schema.ReadComponents.NODES_FIELD_NUMBER;
+import static io.stitchgraph.schema.ReadConnected.A_FIELD_NUMBER;
+import static io.stitchgraph.schema.ReadConnected.B_FIELD_NUMBER;
+import static io.stitchgraph.schema.Request.READ_COMPONENTS_FIELD_NUMBER;
+import static io.stitchgraph.schema.Request.READ_CONNECTED_FIELD_NUMBER;
+import static io.stitchgraph.schema.Request.WRITE_BANS_FIELD_NUMBER;
+import static io.stitchgraph.schema.Request.WRITE_EDGES_FIELD_NUMBER;
+import static io.stitchgraph.schema.WriteEdges.CHECK_FIELD_NUMBER;
+import static io.stitchgraph.schema.WriteEdges.EDGES_FIELD_NUMBER;
+import static io.stitchgraph.schema.WriteEdges.SKIP_PLACEHOLDERS_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
 import io.stitchgraph.client.Request.Kind;
@@ -99,13 +109,22 @@ final class Operations {
         }
 
         @Override
-        public io.stitchgraph.schema.Request.Builder encodeMessage() {
-            var message = io.stitchgraph.schema.WriteEdges.newBuilder();
+        public void encodeMessage(ProtobufWriter writer) {
+            int start = writer.startMessage(WRITE_EDGES_FIELD_NUMBER);
+            encodeFields(writer);
+            writer.finishMessage(start);
+        }
+
+        void encodeFields(ProtobufWriter writer) {
             for (Edge edge : edges) {
-                message.addEdges(MessageCodec.encodeEdge(edge));
+                MessageCodec.encodeEdge(writer, EDGES_FIELD_NUMBER, edge);
             }
-            message.addAllCheck(encodeKeys(checkNodes)).setSkipPlaceholders(skipPlaceholders);
-            return io.stitchgraph.schema.Request.newBuilder().setWriteEdges(message);
+            for (String node : checkNodes) {
+                writer.writeText(CHECK_FIELD_NUMBER, node);
+            }
+            if (skipPlaceholders) {
+                writer.writeNumber(SKIP_PLACEHOLDERS_FIELD_NUMBER, 1);
+            }
         }
 
         @Override
@@ -174,13 +193,15 @@ final class Operations {
         }
 
         @Override
-        public io.stitchgraph.schema.Request.Builder encodeMessage() {
-            return io.stitchgraph.schema.Request.newBuilder()
-                    .setWriteBans(io.stitchgraph.schema.WriteBans.newBuilder()
+        public void encodeMessage(ProtobufWriter writer) {
+            writer.writeMessage(
+                    WRITE_BANS_FIELD_NUMBER,
+                    io.stitchgraph.schema.WriteBans.newBuilder()
                             .addAllNodes(encodeKeys(nodes))
                             .setBanned(banned)
                             .setBasedOnVersion(basedOnVersion)
-                            .setIdempotencyKey(idempotencyKey));
+                            .setIdempotencyKey(idempotencyKey)
+                            .build());
         }
 
         @Override
@@ -228,12 +249,11 @@ final class Operations {
         }
 
         @Override
-        public io.stitchgraph.schema.Request.Builder encodeMessage() {
-            return io.stitchgraph.schema.Request.newBuilder()
-                    .setReadConnected(io.stitchgraph.schema.ReadConnected.newBuilder()
-                            .setA(ByteString.copyFromUtf8(first))
-                            .setB(ByteString.copyFromUtf8(second))
-                            .setMode(encodeMode(mode)));
+        public void encodeMessage(ProtobufWriter writer) {
+            int start = writer.startMessage(READ_CONNECTED_FIELD_NUMBER);
+            writer.writeText(A_FIELD_NUMBER, first).writeText(B_FIELD_NUMBER, second);
+            writer.writeMessage(io.stitchgraph.schema.ReadConnected.MODE_FIELD_NUMBER, encodeMode(mode))
+                    .finishMessage(start);
         }
 
         @Override
@@ -276,8 +296,8 @@ final class Operations {
         }
 
         @Override
-        public io.stitchgraph.schema.Request.Builder encodeMessage() {
-            return new ReadComponents(List.of(node), mode).encodeMessage();
+        public void encodeMessage(ProtobufWriter writer) {
+            new ReadComponents(List.of(node), mode).encodeMessage(writer);
         }
 
         @Override
@@ -320,11 +340,13 @@ final class Operations {
         }
 
         @Override
-        public io.stitchgraph.schema.Request.Builder encodeMessage() {
-            return io.stitchgraph.schema.Request.newBuilder()
-                    .setReadComponents(io.stitchgraph.schema.ReadComponents.newBuilder()
-                            .addAllNodes(encodeKeys(nodes))
-                            .setMode(encodeMode(mode)));
+        public void encodeMessage(ProtobufWriter writer) {
+            int start = writer.startMessage(READ_COMPONENTS_FIELD_NUMBER);
+            for (String node : nodes) {
+                writer.writeText(NODES_FIELD_NUMBER, node);
+            }
+            writer.writeMessage(io.stitchgraph.schema.ReadComponents.MODE_FIELD_NUMBER, encodeMode(mode))
+                    .finishMessage(start);
         }
 
         @Override

@@ -21,6 +21,10 @@ final class RetryBudget {
         deposit(CALLS_PER_TOKEN);
     }
 
+    boolean hasToken() {
+        return balance.get() >= CALLS_PER_TOKEN;
+    }
+
     boolean tryTakeToken() {
         return balance.getAndUpdate(value -> value >= CALLS_PER_TOKEN ? value - CALLS_PER_TOKEN : value)
                 >= CALLS_PER_TOKEN;

@@ -56,7 +56,7 @@ final class SearchOperations {
         }
 
         @Override
-        public io.stitchgraph.schema.Request.Builder encodeMessage() {
+        public void encodeMessage(ProtobufWriter writer) {
             var message = io.stitchgraph.schema.FindPath.newBuilder()
                     .addAllNodes(MessageCodec.encodeKeys(nodes))
                     .setLimits(SearchCodec.encodeOptions(options))
@@ -64,7 +64,7 @@ final class SearchOperations {
             if (target != null) {
                 message.setTarget(ByteString.copyFromUtf8(target));
             }
-            return io.stitchgraph.schema.Request.newBuilder().setFindPath(message);
+            writer.writeMessage(io.stitchgraph.schema.Request.FIND_PATH_FIELD_NUMBER, message.build());
         }
 
         @Override
@@ -123,15 +123,16 @@ final class SearchOperations {
         }
 
         @Override
-        public io.stitchgraph.schema.Request.Builder encodeMessage() {
+        public void encodeMessage(ProtobufWriter writer) {
             var query =
                     io.stitchgraph.schema.NearestBanQuery.newBuilder().setLimits(SearchCodec.encodeOptions(options));
             if (edgeMode instanceof ReadMode.Stale stale) {
                 query.setMaxLagMillis((int) stale.maxLagMillis());
             }
-            var request = write.encodeMessage();
-            request.getWriteEdgesBuilder().setNearestBan(query);
-            return request;
+            int start = writer.startMessage(io.stitchgraph.schema.Request.WRITE_EDGES_FIELD_NUMBER);
+            write.encodeFields(writer);
+            writer.writeMessage(io.stitchgraph.schema.WriteEdges.NEAREST_BAN_FIELD_NUMBER, query.build())
+                    .finishMessage(start);
         }
 
         @Override

@@ -1,7 +1,6 @@
 package io.stitchgraph.client;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.stitchgraph.schema.Response;
 import io.stitchgraph.schema.Routing;
@@ -16,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls on one connection of the streaming protocol. Owned by its endpoint's loop.
+ * The calls on one connection of the streaming protocol. Owned by its loop.
  *
  * <p>The calls that are ready leave in one write, and only one write is unfinished at a time. So while a server does
  * not read, calls wait here, where a cancellation or a deadline still keeps them unsent.
@@ -31,6 +30,7 @@ final class StreamConnection implements GrpcStream.Listener {
     /** This many pings follow each other at once, and their fastest is the first estimate of the round trip. */
     private static final int FIRST_PING_COUNT = 4;
 
+    final IoLoop loop;
     final @Nullable String authorization;
 
     private final Endpoint endpoint;
@@ -52,20 +52,23 @@ final class StreamConnection implements GrpcStream.Listener {
     private boolean isWriting;
     private boolean isRetired;
 
-    StreamConnection(Endpoint endpoint, @Nullable String authorization) {
+    StreamConnection(Endpoint endpoint, IoLoop loop, @Nullable String authorization) {
+        this.loop = loop;
         this.endpoint = endpoint;
         this.authorization = authorization;
     }
 
     /** The future completes with the server's first routing. Thread-safe. */
     CompletableFuture<Routing> open(Connector connector) {
-        connector.connect(endpoint.loop, endpoint.url, true, this::handleConnect, this::handleClose);
+        connector.connect(loop, endpoint.url, true, this::handleConnect, this::handleClose);
         return firstRouting;
     }
 
-    /** Makes this the stream that takes the endpoint's new calls. */
+    /** Makes this the endpoint's main stream, or an extra one if it has another loop. */
     void activate() {
-        if (!isRetired) {
+        if (!isRetired && loop != endpoint.loop) {
+            endpoint.extraStreams.add(this);
+        } else if (!isRetired) {
             StreamConnection previous = endpoint.stream;
             publishRouting();
             endpoint.stream = this;
@@ -80,6 +83,7 @@ final class StreamConnection implements GrpcStream.Listener {
     @Override
     public void retire() {
         isRetired = true;
+        endpoint.extraStreams.remove(this);
         if (endpoint.stream == this) {
             endpoint.stream = null;
         }
@@ -104,9 +108,10 @@ final class StreamConnection implements GrpcStream.Listener {
     }
 
     @Override
-    public void handleMessage(ByteBuf message) throws InvalidProtocolBufferException {
+    public void handleMessage(byte[] array, int offset, int length, long nowNanos)
+            throws InvalidProtocolBufferException {
         silentIntervalCount = 0;
-        Response response = Response.parseFrom(message.nioBuffer());
+        Response response = Response.parser().parseFrom(array, offset, length);
         if (response.hasRouting()) {
             routing = response.getRouting();
             if (endpoint.stream == this) {
@@ -123,7 +128,9 @@ final class StreamConnection implements GrpcStream.Listener {
             StitchgraphException error = MessageCodec.decodeError(response.getError());
             ErrorCode code = error.getCode();
             endpoint.recordResponse(
-                    attempt.startNanos(), code == ErrorCode.UNAVAILABLE || code == ErrorCode.DEADLINE_EXCEEDED);
+                    attempt.startNanos(),
+                    code == ErrorCode.UNAVAILABLE || code == ErrorCode.DEADLINE_EXCEEDED,
+                    nowNanos);
             if (code.isRejection()) {
                 attempt.call().handleRejection(attempt, error);
             } else {
@@ -132,8 +139,8 @@ final class StreamConnection implements GrpcStream.Listener {
                                 attempt, error, code == ErrorCode.RESOURCE_EXHAUSTED ? Call.OVERLOAD_RETRY_MILLIS : 0);
             }
         } else {
-            endpoint.recordResponse(attempt.startNanos(), false);
-            attempt.call().handleMessage(attempt, response);
+            endpoint.recordResponse(attempt.startNanos(), false, nowNanos);
+            attempt.call().handleMessage(attempt, response, nowNanos);
         }
         closeIfDrained();
     }
@@ -228,7 +235,7 @@ final class StreamConnection implements GrpcStream.Listener {
     private void scheduleWrite() {
         if (!isWriting && !unsentAttempts.isEmpty()) {
             isWriting = true;
-            endpoint.loop.submit(writeTask);
+            loop.submit(writeTask);
         }
     }
 
@@ -236,22 +243,18 @@ final class StreamConnection implements GrpcStream.Listener {
         if (stream == null || isRetired) {
             return;
         }
-        ByteBuf batch = stream.allocateBuffer();
-        while (!unsentAttempts.isEmpty() && batch.readableBytes() < MAX_BATCH_BYTES) {
+        long nowNanos = System.nanoTime();
+        long firstId = lastId;
+        while (!unsentAttempts.isEmpty() && stream.getBatchBytes() < MAX_BATCH_BYTES) {
             Attempt attempt = unsentAttempts.remove();
             Call<?> call = attempt.call();
-            if (call.tryMarkSent()) {
+            if (call.tryMarkSent(nowNanos)) {
                 sentAttempts.put(++lastId, attempt);
-                // The concatenation of two encoded messages is the encoding of their union.
-                byte[] head = io.stitchgraph.schema.Request.newBuilder()
-                        .setId(lastId)
-                        .setTimeoutMillis(call.getServerTimeoutMillis())
-                        .build()
-                        .toByteArray();
-                GrpcStream.appendMessage(batch, head, call.getMessage());
+                stream.appendRequest(lastId, call.getServerTimeoutMillis(nowNanos), call.getMessage());
             }
         }
-        stream.write(batch, () -> {
+        endpoint.streamedCallCount.add(lastId - firstId);
+        stream.writeBatch(() -> {
             isWriting = false;
             scheduleWrite();
         });

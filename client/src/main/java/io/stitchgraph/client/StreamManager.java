@@ -2,16 +2,18 @@ package io.stitchgraph.client;
 
 import io.stitchgraph.schema.Routing;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one stream open to each server of the cluster, in the background, so that no call waits for a handshake. Owned
+ * Keeps one stream open to each server of the cluster, and more to a busy one, in the background, so that no call waits for a handshake. Owned
  * by the monitor's thread.
  */
 final class StreamManager {
@@ -33,12 +35,20 @@ final class StreamManager {
         long startNanos;
         long delayNanos;
         long backoffNanos;
+        boolean isOpeningExtra;
+        final StreamScaler scaler;
+
+        Dial(StreamScaler scaler) {
+            this.scaler = scaler;
+        }
     }
 
     /** Completes when a first handshake with each server has ended, or has stalled while others succeeded. */
     final CompletableFuture<Void> firstRound = new CompletableFuture<>();
 
     private final IoLoop loop;
+    private final List<IoLoop> streamLoops;
+    private final long callsPerSecondPerStream;
     private final Connector connector;
     private final Membership membership;
     private final Router router;
@@ -46,8 +56,16 @@ final class StreamManager {
     private @Nullable String authorization;
     private long tokenCheckNanos = System.nanoTime() - TOKEN_CHECK_NANOS;
 
-    StreamManager(IoLoop loop, Connector connector, Membership membership, Router router) {
+    StreamManager(
+            IoLoop loop,
+            List<IoLoop> streamLoops,
+            long callsPerSecondPerStream,
+            Connector connector,
+            Membership membership,
+            Router router) {
         this.loop = loop;
+        this.callsPerSecondPerStream = callsPerSecondPerStream;
+        this.streamLoops = streamLoops;
         this.connector = connector;
         this.membership = membership;
         this.router = router;
@@ -65,7 +83,9 @@ final class StreamManager {
                 .count();
         boolean isRoundComplete = true;
         for (Endpoint endpoint : targets) {
-            Dial dial = dials.computeIfAbsent(endpoint, key -> new Dial());
+            Dial dial = dials.computeIfAbsent(
+                    endpoint,
+                    key -> new Dial(new StreamScaler(callsPerSecondPerStream, key.streamedCallCount.sum(), nowNanos)));
             StreamConnection stream = endpoint.stream;
             boolean isDue = !dial.isOpening
                     && (stream == null || !Objects.equals(stream.authorization, authorization))
@@ -74,6 +94,7 @@ final class StreamManager {
                 handshakeCount++;
                 openStream(endpoint, dial, nowNanos);
             }
+            scaleStreams(endpoint, dial, nowNanos);
             isRoundComplete &= dial.hasEnded
                     || (dial.isOpening
                             && view.shardMap() != null
@@ -96,7 +117,33 @@ final class StreamManager {
         }
     }
 
+    private void scaleStreams(Endpoint endpoint, Dial dial, long nowNanos) {
+        List<StreamConnection> extras = List.copyOf(endpoint.extraStreams);
+        int change = dial.scaler.computeChange(1 + extras.size(), endpoint.streamedCallCount.sum(), nowNanos);
+        for (StreamConnection extra : extras) {
+            if (endpoint.stream == null
+                    || !Objects.equals(extra.authorization, authorization)
+                    || (change < 0 && extra == extras.get(0))) {
+                extra.loop.submit(extra::retire);
+            }
+        }
+        if (change > 0 && endpoint.stream != null && !dial.isOpeningExtra) {
+            int mainIndex = streamLoops.indexOf(endpoint.loop);
+            IntStream.range(1, streamLoops.size())
+                    .mapToObj(offset -> streamLoops.get(Math.floorMod(mainIndex - offset, streamLoops.size())))
+                    .filter(candidate -> extras.stream().noneMatch(extra -> extra.loop == candidate))
+                    .findFirst()
+                    .ifPresent(freeLoop -> openExtraStream(endpoint, dial, freeLoop));
+        }
+    }
+
+    private void openExtraStream(Endpoint endpoint, Dial dial, IoLoop streamLoop) {
+        dial.isOpeningExtra = true;
+        connectStream(endpoint, dial, streamLoop, () -> dial.isOpeningExtra = false);
+    }
+
     private static boolean retireStream(Endpoint endpoint) {
+        endpoint.extraStreams.forEach(extra -> extra.loop.submit(extra::retire));
         endpoint.loop.submit(() -> {
             StreamConnection stream = endpoint.stream;
             if (stream != null) {
@@ -115,26 +162,33 @@ final class StreamManager {
         dial.delayNanos = ThreadLocalRandom.current().nextLong(dial.backoffNanos / 2, dial.backoffNanos);
         dial.startNanos = nowNanos;
         dial.isOpening = true;
-        StreamConnection stream = new StreamConnection(endpoint, authorization);
-        stream.open(connector)
-                .whenComplete((routing, error) -> loop.submit(() -> handleOpen(endpoint, dial, stream, routing)));
+        connectStream(endpoint, dial, endpoint.loop, () -> {
+            dial.isOpening = false;
+            dial.hasEnded = true;
+            update();
+        });
     }
 
-    private void handleOpen(Endpoint endpoint, Dial dial, StreamConnection stream, @Nullable Routing routing) {
+    /** onEnd runs on this thread once the stream takes calls or has failed. */
+    private void connectStream(Endpoint endpoint, Dial dial, IoLoop streamLoop, Runnable onEnd) {
+        StreamConnection stream = new StreamConnection(endpoint, streamLoop, authorization);
+        stream.open(connector)
+                .whenComplete(
+                        (routing, error) -> loop.submit(() -> handleOpen(endpoint, dial, stream, routing, onEnd)));
+    }
+
+    private void handleOpen(
+            Endpoint endpoint, Dial dial, StreamConnection stream, @Nullable Routing routing, Runnable onEnd) {
         boolean isAdmitted = routing != null
                 && dial == dials.get(endpoint)
                 && membership.admitServer(endpoint, routing, stream.getClusterHeader());
-        endpoint.loop.submit(() -> {
+        stream.loop.submit(() -> {
             if (isAdmitted) {
                 stream.activate();
             } else {
                 stream.retire();
             }
-            loop.submit(() -> {
-                dial.isOpening = false;
-                dial.hasEnded = true;
-                update();
-            });
+            loop.submit(onEnd);
         });
     }
 }

@@ -15,8 +15,8 @@ interface StreamOperation<T> extends Operation<T> {
     @Nullable
     String findRoutingKey();
 
-    /** Returns the message without its id and timeout. */
-    io.stitchgraph.schema.Request.Builder encodeMessage();
+    /** Writes the field of a Request that is its call. */
+    void encodeMessage(ProtobufWriter writer);
 
     T decodeMessage(Response response);
 }

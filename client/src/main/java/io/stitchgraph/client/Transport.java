@@ -78,11 +78,14 @@ final class Transport implements AutoCloseable {
         router = new Router(seeds);
         IoLoop monitorLoop = bulkLoops.get(0);
         discovery = new ClusterDiscovery(this, monitorLoop, seeds);
+        long callsPerSecondPerStream = options.callsPerSecondPerStream;
         monitor = new Monitor(
                 this,
                 monitorLoop,
                 () -> new StreamManager(
                         monitorLoop,
+                        checkLoops,
+                        callsPerSecondPerStream,
                         connector,
                         new Membership(seeds, this::getEndpoint, connector, binding, discovery),
                         router));
@@ -209,7 +212,7 @@ final class Transport implements AutoCloseable {
             for (IoLoop loop : loops) {
                 loop.submit(() -> {
                     try {
-                        List.copyOf(loop.calls).forEach(call -> call.fail(createClosedError()));
+                        loop.failCalls();
                     } finally {
                         loop.eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
                     }

@@ -18,12 +18,8 @@ public final class ShardSet {
     }
 
     public static ShardSet copyOf(MutableShardSet shards) {
-        var members = new MutableShardSet();
-        for (int shardId = shards.getNextShard(0); shardId >= 0; shardId = shards.getNextShard(shardId + 1)) {
-            members.addShard(shardId);
-        }
         var writer = new ByteWriter();
-        members.encode(writer);
+        shards.encode(writer);
         return new ShardSet(writer.toByteArray());
     }
 
