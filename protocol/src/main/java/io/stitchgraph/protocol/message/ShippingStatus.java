@@ -11,9 +11,11 @@ import java.util.List;
  * @param minimum the limit of every destination without an element in laggingDestinations
  * @param laggingDestinations the lower limits of single destinations
  * @param requestedVersion the newest version whose edges a read has waited for
+ * @param markers those of the root's version
  */
-public record ShippingStatus(Limit minimum, List<DestinationLimit> laggingDestinations, long requestedVersion) {
-    public static final ShippingStatus NONE = new ShippingStatus(new Limit(0, 0), List.of(), 0);
+public record ShippingStatus(
+        Limit minimum, List<DestinationLimit> laggingDestinations, long requestedVersion, VersionMarkers markers) {
+    public static final ShippingStatus NONE = new ShippingStatus(new Limit(0, 0), List.of(), 0, VersionMarkers.NONE);
 
     /** Every origin has handed over its edges through version, and originId may have later ones that it has not. */
     public record Limit(long version, int originId) {
@@ -38,12 +40,17 @@ public record ShippingStatus(Limit minimum, List<DestinationLimit> laggingDestin
     }
 
     static ShippingStatus decode(ByteReader reader) {
-        return new ShippingStatus(Limit.decode(reader), reader.readList(DestinationLimit::decode), reader.readVarint());
+        return new ShippingStatus(
+                Limit.decode(reader),
+                reader.readList(DestinationLimit::decode),
+                reader.readVarint(),
+                VersionMarkers.decode(reader));
     }
 
     void encode(ByteWriter writer) {
         minimum.encode(writer);
         writer.writeList(laggingDestinations, DestinationLimit::encode).writeVarint(requestedVersion);
+        markers.encode(writer);
     }
 
     public Limit getLimit(int destinationId) {

@@ -91,7 +91,11 @@ class MessageCodecTest {
                     4,
                     List.of(new HeavyUpdate(5, 6, 7)),
                     Bytes.wrap(new byte[] {8}),
-                    new ShippingStatus(new ShippingStatus.Limit(3, 1), LAGGING_DESTINATIONS, 4),
+                    new ShippingStatus(
+                            new ShippingStatus.Limit(3, 1),
+                            LAGGING_DESTINATIONS,
+                            4,
+                            new VersionMarkers(9, 7, List.of(2L, 8L))),
                     2,
                     List.of(UPDATE)),
             new CallRequest(1, 2, new Shipment(3, 4, new Shipment.Watermark(5, 6, 7), PAYLOAD)),

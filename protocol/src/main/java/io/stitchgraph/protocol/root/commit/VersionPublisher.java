@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.message.VersionMarkers;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.root.state.RootState;
 import io.stitchgraph.storage.history.DeltaBlock;
@@ -98,7 +99,8 @@ final class VersionPublisher {
     }
 
     private ShippingStatus computeShipping() {
-        return state.getShipping().computeStatus(state.getVersion(), requestedVersion);
+        var markers = new VersionMarkers(state.getVersion(), /* lastRemovalVersion= */ 0, List.of());
+        return state.getShipping().computeStatus(markers, requestedVersion);
     }
 
     /** Sends the metadata after each change, and again long before the copies stop covering the current version. */

@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.ShippingStatus.DestinationLimit;
 import io.stitchgraph.protocol.message.ShippingStatus.Limit;
 import io.stitchgraph.protocol.message.VersionAssignment;
+import io.stitchgraph.protocol.message.VersionMarkers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,9 +78,9 @@ public final class ShippingTable {
                         || !progress.laggingDestinations().equals(origin.laggingDestinations()));
     }
 
-    /** version is the root's. */
-    public ShippingStatus computeStatus(long version, long requestedVersion) {
-        var minimum = new Limit(version, 0);
+    /** markers are those of the root's version. */
+    public ShippingStatus computeStatus(VersionMarkers markers, long requestedVersion) {
+        var minimum = new Limit(markers.version(), 0);
         for (int originId = 0; originId < origins.size(); originId++) {
             Origin origin = origins.get(originId);
             if (origin.hasUnshippedEntries() && origin.shippedVersion() < minimum.version()) {
@@ -92,7 +93,8 @@ public final class ShippingTable {
                 laggingDestinations.stream()
                         .filter(lagging -> lagging.limit().version() < minVersion)
                         .toList(),
-                requestedVersion);
+                requestedVersion,
+                markers);
     }
 
     /** Takes each assignment that has a version. */

@@ -1,10 +1,13 @@
 package io.stitchgraph.protocol.shard.shipping;
 
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Shipment;
+import io.stitchgraph.protocol.message.VersionMarkers;
 import io.stitchgraph.protocol.shard.log.ShardLog;
+import io.stitchgraph.storage.edge.EdgeBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Holds the shipments at a destination's leader, for one term, from their arrival until the root's cut includes their
  * entry. A duplicate is logged too, without its edges, so its confirmation also implies that the cut includes the
- * original. Owned by the event loop.
+ * original. A shipment gets the markers of its last version here, so every replica's store knows of a removal or a period
+ * before any later edge. Owned by the event loop.
  */
 final class ShipmentReceiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShipmentReceiver.class);
@@ -30,10 +34,14 @@ final class ShipmentReceiver {
     private final Runnable onQueued;
     private final Set<Caller> callers = new LinkedHashSet<>();
 
+    /** These have overtaken the version update with their markers. */
+    private final List<Queued> unmarked = new ArrayList<>();
+
     // After the search for repeats, a shipment moves through these in order.
     private final ArrayDeque<Queued> queue = new ArrayDeque<>();
     private final ArrayDeque<Appended> appended = new ArrayDeque<>();
 
+    private VersionMarkers markers = VersionMarkers.NONE;
     private long pendingBytes;
     private boolean hasLoggedGap;
 
@@ -77,13 +85,47 @@ final class ShipmentReceiver {
             return;
         }
         callers.add(caller);
-        Bytes edges = log.getShipping().isDuplicate(shipment) ? Bytes.EMPTY : shipment.edges();
-        pendingBytes += edges.length();
+        Shipment newPart = log.getShipping().isDuplicate(shipment) ? shipment.withEdges(Bytes.EMPTY) : shipment;
+        pendingBytes += newPart.edges().length();
+        searchRepeats(new Queued(caller, newPart));
+    }
+
+    void handleMarkers(VersionMarkers newMarkers) {
+        if (newMarkers.version() > markers.version()) {
+            markers = newMarkers;
+            List<Queued> waiting = List.copyOf(unmarked);
+            unmarked.clear();
+            waiting.forEach(this::searchRepeats);
+        }
+    }
+
+    private void searchRepeats(Queued received) {
+        Shipment shipment = received.shipment();
+        if (shipment.end().version() > markers.version()) {
+            unmarked.add(received);
+            return;
+        }
+        Bytes edges = addMarkers(shipment.edges());
         log.getEdgeStore().dropRepeats(edges.array(), edges.offset(), edges.length(), newEdges -> {
-            pendingBytes += newEdges.length - edges.length();
-            queue.addLast(new Queued(caller, shipment.withEdges(Bytes.wrap(newEdges))));
+            pendingBytes += newEdges.length - shipment.edges().length();
+            queue.addLast(new Queued(received.caller(), shipment.withEdges(Bytes.wrap(newEdges))));
             onQueued.run();
         });
+    }
+
+    private Bytes addMarkers(Bytes edges) {
+        var batch = new EdgeBatch.Writer();
+        if (markers.lastRemovalVersion() > 0) {
+            batch.markRemoval(markers.lastRemovalVersion());
+        }
+        markers.periodVersions().forEach(batch::markPeriod);
+        if (batch.getLength() == 0) {
+            return edges;
+        }
+        var writer = new ByteWriter(batch.getLength() + edges.length());
+        writer.writeRaw(batch.toByteArray(), 0, batch.getLength());
+        edges.appendTo(writer);
+        return Bytes.wrap(writer);
     }
 
     /** Returns the first queued shipments, of about targetBytes. */

@@ -126,6 +126,7 @@ public final class ShippingLeader {
     public void handleStatus(ShippingStatus status) {
         boolean wasRequested = shipper.isRequested();
         shipper.handleStatus(status);
+        receiver.handleMarkers(status.markers());
         if (shipper.isRequested() && !wasRequested) {
             requestEntry.run();
         }
