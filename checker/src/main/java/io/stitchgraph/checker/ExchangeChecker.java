@@ -71,7 +71,7 @@ final class ExchangeChecker {
                         version,
                         Json.getBoolean(exchange.parseResponse(), "connected"),
                         exchange);
-            case Request.MEMBERS, Request.SUBGRAPH -> checkPage(exchange, version);
+            case Request.MEMBERS, Request.SUBGRAPH, Request.NEIGHBORS -> checkPage(exchange, version);
             case Request.EXPORT -> checkExport(exchange, version);
             default -> {}
         }
@@ -126,13 +126,13 @@ final class ExchangeChecker {
                 Json.getNullableString(page, "componentId"),
                 Json.getLong(page, "size"),
                 exchange);
-        boolean isSubgraph = request.path().equals(Request.SUBGRAPH);
-        JsonNode items = page.required(isSubgraph ? "edges" : "members");
+        boolean listsEdges = !request.path().equals(Request.MEMBERS);
+        JsonNode items = page.required(listsEdges ? "edges" : "members");
         if (items.size() > Integer.parseInt(request.query().getOrDefault("limit", "1000"))) {
             report.addViolation(Rule.EXACTNESS, "the page exceeds its limit", exchange);
         }
         for (JsonNode item : items) {
-            if (isSubgraph) {
+            if (listsEdges) {
                 listing.items().checkEdge(Json.parseEdge(item), Json.getLong(item, "version"), exchange);
             } else {
                 listing.items().checkMember(item.asText(), exchange);
@@ -149,7 +149,11 @@ final class ExchangeChecker {
     private Listing startListing(Request request, long version) {
         ListingKind memberKind =
                 request.query().containsKey("bannedOnly") ? ListingKind.BANNED_MEMBERS : ListingKind.MEMBERS;
-        ListingKind kind = request.path().equals(Request.SUBGRAPH) ? ListingKind.EDGES : memberKind;
+        ListingKind kind = switch (request.path()) {
+            case Request.SUBGRAPH -> ListingKind.EDGES;
+            case Request.NEIGHBORS -> ListingKind.NEIGHBORS;
+            default -> memberKind;
+        };
         String key = request.listKeys().getFirst();
         return new Listing(key, version, answers.startListing(key, kind, version));
     }

@@ -31,6 +31,10 @@ final class HistoryChecker {
             "component answers",
             "answers with connected=true",
             "answers with connected=false",
+            "paths with found=true",
+            "paths with found=false",
+            "nearest bans with found=true",
+            "nearest bans at an older version",
             "complete listings",
             "repeated pinned reads",
             "answers through the streaming protocol",
@@ -111,6 +115,7 @@ final class HistoryChecker {
         var oracle = new Oracle(new StoredHistory(finalExport.graph), report);
         ReferenceGraph model = oracle.getReferenceGraph();
         var exchangeChecker = new ExchangeChecker(oracle, report);
+        var searchChecker = new SearchChecker(oracle.getPathChecker(), responseChecker, report);
         var majorityChecker = new MajorityChecker(finalExport, model, faults, placementsByMicros, report);
         var operationChecker = new OperationChecker(oracle, observedVersions, report);
         HistoryFile.readEvents(historyFile, event -> {
@@ -124,7 +129,7 @@ final class HistoryChecker {
             } else if (event instanceof Exchange exchange
                     && !exchange.request().path().equals(Request.STATUS)) {
                 runGuarded(exchange, () -> {
-                    checkExchange(exchange, exchangeChecker);
+                    checkExchange(exchange, exchangeChecker, searchChecker);
                     majorityChecker.checkExchange(exchange);
                 });
             }
@@ -149,7 +154,7 @@ final class HistoryChecker {
                 .forEach(name -> report.addViolation(Rule.COVERAGE, "the history has none of these", name));
     }
 
-    private void checkExchange(Exchange exchange, ExchangeChecker exchangeChecker) {
+    private void checkExchange(Exchange exchange, ExchangeChecker exchangeChecker, SearchChecker searchChecker) {
         Request request = exchange.request();
         report.addCount(
                 exchange.status() == 0 ? "requests without a response" : "responses with status " + exchange.status(),
@@ -176,6 +181,9 @@ final class HistoryChecker {
         } else if (version >= 0) {
             responseChecker.checkVersion(exchange, version);
             exchangeChecker.checkAnswer(exchange, version);
+            searchChecker.checkAnswer(exchange, version);
+        } else if (exchange.status() == 422) {
+            searchChecker.checkLimitExceeded(exchange);
         }
     }
 

@@ -159,7 +159,9 @@ final class MajorityChecker {
         if (request.path().equals(Request.EXPORT)) {
             String shard = request.query().get("shard");
             groupIds.addAll(shard == null ? finalExport.shardIds : Set.of(Integer.valueOf(shard)));
-        } else if (request.listingId() != 0 && exchange.succeeded()) {
+        } else if (request.listingId() != 0
+                && exchange.succeeded()
+                && !request.path().equals(Request.NEIGHBORS)) {
             Component component = keys.isEmpty() ? null : model.findComponent(keys.getFirst(), exchange.parseVersion());
             if (component != null) {
                 groupIds.addAll(component.shardIds());

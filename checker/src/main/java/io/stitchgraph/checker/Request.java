@@ -22,6 +22,8 @@ record Request(
     static final String COMPONENTS = "/v1/components";
     static final String MEMBERS = "/v1/members";
     static final String SUBGRAPH = "/v1/subgraph";
+    static final String NEIGHBORS = "/v1/neighbors";
+    static final String PATHS = "/v1/paths";
     static final String EXPORT = "/v1/export";
     static final String STATUS = "/v1/status";
     static final String LOADS = "/v1/loads";
@@ -106,7 +108,8 @@ record Request(
     /** Returns the keys that the request writes or reads. */
     List<String> listKeys() {
         var keys = new ArrayList<>(listWrittenKeys());
-        keys.addAll(Json.getStrings(parseBody().path(path.equals(COMPONENTS) ? "nodes" : "check")));
+        keys.addAll(
+                Json.getStrings(parseBody().path(path.equals(COMPONENTS) || path.equals(PATHS) ? "nodes" : "check")));
         Stream.of("node", "a", "b").filter(query::containsKey).forEach(name -> keys.add(query.get(name)));
         return keys;
     }

@@ -1,6 +1,7 @@
 package io.stitchgraph.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.checker.Event.Fault;
@@ -13,8 +14,17 @@ import java.util.regex.Pattern;
 
 /** Checks the parts of a response that need no graph: its version and lag, or its error. */
 final class ResponseChecker {
-    static final Map<Integer, String> ERROR_CODES =
-            Map.of(400, "INVALID_ARGUMENT", 429, "RESOURCE_EXHAUSTED", 503, "UNAVAILABLE", 504, "DEADLINE_EXCEEDED");
+    static final Map<Integer, String> ERROR_CODES = Map.of(
+            400,
+            "INVALID_ARGUMENT",
+            422,
+            "LIMIT_EXCEEDED",
+            429,
+            "RESOURCE_EXHAUSTED",
+            503,
+            "UNAVAILABLE",
+            504,
+            "DEADLINE_EXCEEDED");
     private static final Pattern GROUP_NAME = Pattern.compile("shard (\\d+)|root");
 
     private final VersionTimeline acknowledgedVersions;
@@ -47,18 +57,22 @@ final class ResponseChecker {
             }
         } else if (!request.query().containsKey("cursor")) {
             long maxLagMillis = Long.parseLong(request.query().getOrDefault("maxLagMillis", "0"));
-            if (reportsLag && (!lag.isIntegralNumber() || lag.asLong() < 0 || lag.asLong() > maxLagMillis)) {
-                report.addViolation(Rule.FRESHNESS, "lagMillis must be 0 to " + maxLagMillis, exchange);
-            }
-            // The lag counts back from the server's response, which is known only to follow the request's start.
-            long minVersion = acknowledgedVersions.getVersionBefore(exchange.startMicros() - lag.asLong() * 1000);
-            report.addCount(lag.asLong() > 0 ? "stale answers" : "fresh answers", 1);
-            if (version < minVersion) {
-                report.addViolation(
-                        Rule.FRESHNESS,
-                        "version=%d, but version=%d was acknowledged earlier".formatted(version, minVersion),
-                        exchange);
-            }
+            checkLag(exchange, version, reportsLag ? lag : IntNode.valueOf(0), maxLagMillis);
+        }
+    }
+
+    void checkLag(Exchange exchange, long version, JsonNode lag, long maxLagMillis) {
+        if (!lag.isIntegralNumber() || lag.asLong() < 0 || lag.asLong() > maxLagMillis) {
+            report.addViolation(Rule.FRESHNESS, "lagMillis must be 0 to " + maxLagMillis, exchange);
+        }
+        // The lag counts back from the server's response, which is known only to follow the request's start.
+        long minVersion = acknowledgedVersions.getVersionBefore(exchange.startMicros() - lag.asLong() * 1000);
+        report.addCount(lag.asLong() > 0 ? "stale answers" : "fresh answers", 1);
+        if (version < minVersion) {
+            report.addViolation(
+                    Rule.FRESHNESS,
+                    "version=%d, but version=%d was acknowledged earlier".formatted(version, minVersion),
+                    exchange);
         }
     }
 

@@ -17,8 +17,8 @@ import java.util.Set;
 
 /** Translates between the HTTP form of a call, which the history has, and the messages of the streaming protocol. */
 final class StreamTranslation {
-    private static final Set<String> PATHS =
-            Set.of(Request.EDGES, Request.BANS, Request.CONNECTED, Request.COMPONENT, Request.COMPONENTS);
+    private static final Set<String> PATHS = Set.of(
+            Request.EDGES, Request.BANS, Request.CONNECTED, Request.COMPONENT, Request.COMPONENTS, Request.PATHS);
     private static final Set<String> PARAMETERS = Set.of("timeoutMillis", "version", "maxLagMillis", "node", "a", "b");
 
     private StreamTranslation() {}
@@ -52,6 +52,9 @@ final class StreamTranslation {
                                     ByteString.copyFromUtf8(edge.path("target").asText()))
                             .setType(ByteString.copyFromUtf8(edge.path("type").asText())));
                 }
+                if (body.has("nearestBan")) {
+                    write.setNearestBan(SearchTranslation.translateNearestBanQuery(body.get("nearestBan")));
+                }
                 message.setWriteEdges(write);
             }
             case Request.BANS -> {
@@ -63,6 +66,8 @@ final class StreamTranslation {
                 }
                 message.setWriteBans(write);
             }
+            case Request.PATHS ->
+                message.setFindPath(SearchTranslation.translatePathQuery(body).setMode(mode));
             case Request.CONNECTED ->
                 message.setReadConnected(ReadConnected.newBuilder()
                         .setA(ByteString.copyFromUtf8(query.get("a")))
@@ -113,6 +118,14 @@ final class StreamTranslation {
                     body.put("lagMillis", result.getLagMillis());
                 }
             }
+            case PATH_RESULT -> {
+                var result = response.getPathResult();
+                SearchTranslation.putPath(body, result.getPath());
+                body.put("version", result.getVersion());
+                if (result.hasLagMillis()) {
+                    body.put("lagMillis", result.getLagMillis());
+                }
+            }
             case COMPONENTS -> {
                 var result = response.getComponents();
                 if (request.path().equals(Request.COMPONENT) && result.getComponentsCount() == 1) {
@@ -150,6 +163,9 @@ final class StreamTranslation {
                 .put("componentId", exists ? state.getComponentId() : null)
                 .put("size", state.getSize())
                 .put("bannedCount", state.getBannedCount());
+        if (state.hasNearestBan()) {
+            SearchTranslation.putNearestBan(object.putObject("nearestBan"), state.getNearestBan());
+        }
     }
 
     private static List<String> listAnsweredKeys(Request request) {

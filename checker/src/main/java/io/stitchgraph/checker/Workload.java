@@ -127,6 +127,7 @@ final class Workload implements AutoCloseable {
         for (int index = 0; index < intensity.contendingClientsPerServer(); index++) {
             startServerLoop(serverId, 0, random -> sendContendingRequest(random, serverId));
         }
+        startServerLoop(serverId, thinkMillis, random -> sendSearch(random, serverId));
         startServerLoop(serverId, 500, _ -> client.fetchStatus(serverId));
         for (boolean isWrite : new boolean[] {false, true}) {
             if (serverId % intensity.delayFactor() == 0) {
@@ -168,6 +169,22 @@ final class Workload implements AutoCloseable {
             sendRequest(
                     serverId,
                     addTimeout(random, repeatedRead != null ? repeatedRead : generator.createPointRead(random)));
+        }
+    }
+
+    /** Repeats a path at its version on a random server, which must find the same one. */
+    private void sendSearch(RandomGenerator random, int serverId) throws InterruptedException {
+        if (random.nextBoolean()) {
+            sendRequest(serverId, addTimeout(random, generator.createSearchingWrite(random)));
+            return;
+        }
+        Request request = generator.createPathSearch(random);
+        Exchange search = sendRequest(serverId, addTimeout(random, request));
+        if (search.succeeded()) {
+            sendToAnyServer(
+                    random,
+                    new Request(request.path(), Map.of(), request.body(), request.purpose(), 0)
+                            .withParameter("version", search.parseVersion()));
         }
     }
 

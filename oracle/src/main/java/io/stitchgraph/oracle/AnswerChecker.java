@@ -57,9 +57,7 @@ public final class AnswerChecker {
         if (kind == ListingKind.NEIGHBORS) {
             Predicate<Edge> isIncident =
                     edge -> edge.source().equals(key) || edge.target().equals(key);
-            long degree = graph.edgeVersions.entrySet().stream()
-                    .filter(entry -> entry.getValue() <= version && isIncident.test(entry.getKey()))
-                    .count();
+            long degree = graph.streamEdges(key, version).count();
             return new ItemChecker(graph, findings, version, _ -> false, isIncident, degree);
         }
         Predicate<String> isInScope = member -> component.equals(referenceGraph.findComponent(member, version))

@@ -1,10 +1,15 @@
 package io.stitchgraph.oracle;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The export of the last version before a removal, or at the end, which assigns a version to each edge and ban change. */
@@ -14,6 +19,7 @@ public final class FinalGraph {
     final Map<String, Integer> shardIds = new HashMap<>();
 
     private final Findings findings;
+    private @Nullable Map<String, List<Edge>> edgesByKey;
 
     public FinalGraph(Findings findings) {
         this.findings = findings;
@@ -39,6 +45,24 @@ public final class FinalGraph {
 
     public int getEdgeCount() {
         return edgeVersions.size();
+    }
+
+    /** Returns the edges of version that start or end at key. No edge may be added afterwards. */
+    Stream<Edge> streamEdges(String key, long version) {
+        if (edgesByKey == null) {
+            edgesByKey = groupByKey(edgeVersions.keySet());
+        }
+        return edgesByKey.getOrDefault(key, List.of()).stream().filter(edge -> containsEdge(edge, version));
+    }
+
+    static Map<String, List<Edge>> groupByKey(Collection<Edge> edges) {
+        Map<String, List<Edge>> groups = new HashMap<>();
+        for (Edge edge : edges) {
+            for (String key : Set.copyOf(List.of(edge.source(), edge.target()))) {
+                groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(edge);
+            }
+        }
+        return groups;
     }
 
     NavigableMap<Long, Boolean> getBanChanges(String key) {

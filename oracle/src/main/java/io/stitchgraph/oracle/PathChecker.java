@@ -3,15 +3,11 @@ package io.stitchgraph.oracle;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +19,6 @@ public final class PathChecker {
     private final StoredHistory history;
     private final ReferenceGraph referenceGraph;
     private final Findings findings;
-    private final IdentityHashMap<FinalGraph, Map<String, List<Edge>>> edgesByKeyByExport = new IdentityHashMap<>();
     private final Map<VersionedSearch, PathAnswer> firstAnswers = new HashMap<>();
 
     PathChecker(StoredHistory history, ReferenceGraph referenceGraph, Findings findings) {
@@ -73,23 +68,12 @@ public final class PathChecker {
         }
     }
 
-    private static Map<String, List<Edge>> groupByKey(Collection<Edge> edges) {
-        Map<String, List<Edge>> edgesByKey = new HashMap<>();
-        for (Edge edge : edges) {
-            for (String key : Set.copyOf(List.of(edge.source(), edge.target()))) {
-                edgesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(edge);
-            }
-        }
-        return edgesByKey;
-    }
-
     /** The edges of edgeVersion and some own edges, with the nodes and the bans of version. */
     private final class SearchedGraph {
         private final Search search;
         private final FinalGraph export;
         private final long edgeVersion;
         private final long version;
-        private final Map<String, List<Edge>> storedEdgesByKey;
         private final Map<String, List<Edge>> addedEdgesByKey;
 
         SearchedGraph(Search search, long edgeVersion, List<Edge> ownEdges, long version) {
@@ -97,9 +81,7 @@ public final class PathChecker {
             this.edgeVersion = edgeVersion;
             this.version = version;
             export = history.getExport(edgeVersion);
-            storedEdgesByKey =
-                    edgesByKeyByExport.computeIfAbsent(export, _ -> groupByKey(export.edgeVersions.keySet()));
-            addedEdgesByKey = groupByKey(ownEdges.stream()
+            addedEdgesByKey = FinalGraph.groupByKey(ownEdges.stream()
                     .filter(edge -> !export.containsEdge(edge, edgeVersion))
                     .collect(Collectors.toSet()));
         }
@@ -169,9 +151,7 @@ public final class PathChecker {
 
         private Stream<Edge> streamEdges(String key) {
             return Stream.concat(
-                    storedEdgesByKey.getOrDefault(key, List.of()).stream()
-                            .filter(edge -> export.containsEdge(edge, edgeVersion)),
-                    addedEdgesByKey.getOrDefault(key, List.of()).stream());
+                    export.streamEdges(key, edgeVersion), addedEdgesByKey.getOrDefault(key, List.of()).stream());
         }
 
         private boolean isHub(String key) {
