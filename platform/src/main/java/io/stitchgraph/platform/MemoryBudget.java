@@ -81,9 +81,9 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 4;
     }
 
-    /** Returns the size of a gateway's filter of banned keys, which has about 2 bytes for each key at its best load. */
-    public long getBanFilterBytes() {
-        return Math.min(heapBytes / 128, 16 * MIB);
+    /** Returns the bound on a gateway's filter of banned keys, and on its cache of hubs. Both grow only with their content. */
+    public long getSearchCacheBytes() {
+        return heapBytes / 128;
     }
 
     public long getSmallRequestBytes() {

@@ -113,6 +113,22 @@ final class SearchTest {
     }
 
     @Test
+    void readsHubOnceUnlessLimitOrVersionDiffers() {
+        writePath("link", "start", "hub", "banned");
+        banNode("banned");
+        var beforeGrowth = new ReadMode.Pinned(script.client.getObservedVersion());
+        writeStar("hub", "leaf", 3);
+
+        assertThat(findNodes(createSearch("start", null, 4, 4))).isEmpty();
+        assertThat(findNodes(createSearch("start", null, 4, 3))).isEmpty();
+        assertThat(script.getCounter("hub_cache_hits")).isEqualTo(1);
+        assertThat(findNodes(createSearch("start", null, 4, 5))).hasSize(3);
+        Call<PathResult> older = searches.findPath(0, createSearch("start", null, 4, 4), beforeGrowth, TIMEOUT_MILLIS);
+        assertThat(script.client.waitForCall(older).getResult().path().isFound())
+                .isTrue();
+    }
+
+    @Test
     void readsNoEdgeInComponentWithoutBan() {
         writePath("link", "a", "b", "c");
         banNode("other");

@@ -27,6 +27,12 @@ final class BanFilter {
     private static final long LOAD_INTERVAL_NANOS = 100 * MILLISECOND;
     private static final int PAGE_LIMIT = 512;
     private static final int BITS_PER_KEY = 4;
+    private static final int FIRST_WORD_COUNT = 1024;
+    private static final int GROWTH_FACTOR = 4;
+
+    /** At this load, about 1 in 1,000 other keys passes the filter. */
+    private static final int MAX_KEYS_PER_WORD = 2;
+
     private static final int BIT_INDEX_BITS = 6;
 
     /** 2^64 divided by the golden ratio. */
@@ -44,6 +50,7 @@ final class BanFilter {
     /** Empty until the first load. Each key has its bits in one word. */
     private long[] words = {};
 
+    private long keyCount;
     private long streamStartVersion;
     private long lastVersion;
     private long loadedVersion = NOT_LOADED;
@@ -68,6 +75,7 @@ final class BanFilter {
             streamStartVersion = update.version();
         } else {
             ChangeDigest.forEachBanHash(update.digest().openReader(), this::addHash);
+            growIfFull();
         }
         lastVersion = update.version();
     }
@@ -94,8 +102,7 @@ final class BanFilter {
             return;
         }
         if (words.length == 0) {
-            long byteCount = context.platform().memory().getBudget().getBanFilterBytes();
-            words = new long[(int) Long.highestOneBit(byteCount / Long.BYTES)];
+            words = new long[FIRST_WORD_COUNT];
         }
         context.addCount(Counter.BAN_FILTER_LOADS, 1);
         var newLoad = new Load(lastVersion);
@@ -106,7 +113,24 @@ final class BanFilter {
     }
 
     private void addHash(int hash) {
+        keyCount += mayContainHash(hash) ? 0 : 1;
         words[hash & (words.length - 1)] |= computeMask(hash);
+    }
+
+    /** Returns true if it has replaced a full filter by a larger one, which the next load fills. */
+    private boolean growIfFull() {
+        long wordCount = (long) GROWTH_FACTOR * words.length;
+        if (keyCount <= (long) MAX_KEYS_PER_WORD * words.length
+                || wordCount * Long.BYTES
+                        > context.platform().memory().getBudget().getSearchCacheBytes()) {
+            return false;
+        }
+        words = new long[(int) wordCount];
+        keyCount = 0;
+        loadedVersion = NOT_LOADED;
+        load = null;
+        Arrays.fill(lastPages, PageStart.FIRST);
+        return true;
     }
 
     private static long computeMask(int hash) {
@@ -157,6 +181,9 @@ final class BanFilter {
             }
             for (BanChange change : page.items()) {
                 addHash(ChangeDigest.shortenHash(context.partitioner().hashKey(change.node())));
+            }
+            if (growIfFull()) {
+                return;
             }
             byte[] nextPosition = page.nextPosition();
             if (nextPosition != null) {

@@ -101,14 +101,14 @@ final class BreadthFirstSearch {
 
     private void readSlice() {
         traversal.scheduleSlice(frontierStart - parent, (count, isUrgent, onEnd) -> {
-            var newSlice = new NeighborhoodSlice(traversal, count, isUrgent, _ -> {
+            var newSlice = new NeighborhoodSlice(traversal, count, getMaxDegree(), isUrgent, _ -> {
                 onEnd.run();
                 expandSlice();
             });
             slice = newSlice;
             sliceStart = parent;
             for (int index = 0; index < count; index++) {
-                newSlice.readFirstPage(nodes.copyKey(sliceStart + index), getMaxDegree(), FIRST_PAGE_BYTES);
+                newSlice.readFirstPage(nodes.copyKey(sliceStart + index), FIRST_PAGE_BYTES);
             }
         });
     }
@@ -169,13 +169,13 @@ final class BreadthFirstSearch {
 
     private void readNextPage(byte[] position) {
         traversal.scheduleSlice(BulkQueue.SLICE_COST, (_, isUrgent, onEnd) -> {
-            var nextPage = new NeighborhoodSlice(traversal, 1, isUrgent, result -> {
+            var nextPage = new NeighborhoodSlice(traversal, 1, Neighborhood.NO_MAX_DEGREE, isUrgent, result -> {
                 onEnd.run();
                 if (expandPage(result.getNeighborhood(0))) {
                     expandSlice();
                 }
             });
-            nextPage.readPage(nodes.copyKey(parent), Neighborhood.NO_MAX_DEGREE, NEXT_PAGE_BYTES, position);
+            nextPage.readPage(nodes.copyKey(parent), NEXT_PAGE_BYTES, position);
         });
     }
 

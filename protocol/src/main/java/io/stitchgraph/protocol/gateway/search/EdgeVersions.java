@@ -105,9 +105,12 @@ final class EdgeVersions {
         waiters.add(new Waiter(request, version, task));
     }
 
-    /** Returns true only if laterVersion has every edge of version. laterVersion is published, and the metadata covers it. */
+    /** Returns true only if laterVersion has every edge of version. */
     boolean keepsEdges(long version, long laterVersion) {
-        return version <= laterVersion && !gateway.metadataBarrier().isSkipped(version);
+        return version <= laterVersion
+                && laterVersion <= gateway.recentChanges().getLastVersion()
+                && context.view().getMetadata().coversVersion(laterVersion)
+                && !gateway.metadataBarrier().isSkipped(version);
     }
 
     private void updateConfirmations() {

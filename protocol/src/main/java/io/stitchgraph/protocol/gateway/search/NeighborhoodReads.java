@@ -83,9 +83,9 @@ final class NeighborhoodReads {
                 .toList();
     }
 
-    /** Adds an item for key. The caller must write one {@link Neighborhood#writeRequest} to the result. */
-    ByteWriter startItem(byte[] key, long version, boolean isUrgent, Listener listener, int index) {
-        Batch batch = openBatch(context.partitioner().getShard(key), version, isUrgent);
+    /** Adds an item for the key with keyHash. The caller must write one {@link Neighborhood#writeRequest} to the result. */
+    ByteWriter startItem(long keyHash, long version, boolean isUrgent, Listener listener, int index) {
+        Batch batch = openBatch(context.partitioner().getShard(keyHash), version, isUrgent);
         batch.addItem(listener, index);
         batch.offsets.add(batch.requests.getLength());
         return batch.requests;

@@ -1,7 +1,9 @@
 package io.stitchgraph.protocol.gateway.search;
 
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.storage.edge.Neighborhood;
 import java.util.function.Consumer;
 
@@ -11,32 +13,42 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
 
     private final Traversal traversal;
     private final boolean isUrgent;
+    private final long maxDegree;
     private final Consumer<NeighborhoodSlice> onComplete;
     private final byte[][] keys;
     private final Neighborhood[] neighborhoods;
     private int startedCount;
     private int pendingCount;
 
-    /** onComplete runs once count reads have been started and answered. */
-    NeighborhoodSlice(Traversal traversal, int count, boolean isUrgent, Consumer<NeighborhoodSlice> onComplete) {
+    /** onComplete runs once count reads have been started and answered, which can be within the last start. */
+    NeighborhoodSlice(
+            Traversal traversal, int count, long maxDegree, boolean isUrgent, Consumer<NeighborhoodSlice> onComplete) {
         this.traversal = traversal;
         this.isUrgent = isUrgent;
+        this.maxDegree = maxDegree;
         this.onComplete = onComplete;
         keys = new byte[count][];
         neighborhoods = new Neighborhood[count];
         pendingCount = count;
     }
 
-    void readFirstPage(byte[] key, long maxDegree, int pageBytes) {
-        readPage(key, maxDegree, pageBytes, FIRST_POSITION);
+    void readFirstPage(byte[] key, int pageBytes) {
+        readPage(key, pageBytes, FIRST_POSITION);
     }
 
     /** The parameters are those of {@link Neighborhood#writeRequest}. */
-    void readPage(byte[] key, long maxDegree, int pageBytes, byte[] position) {
+    void readPage(byte[] key, int pageBytes, byte[] position) {
         int index = startedCount++;
         keys[index] = key;
+        long keyHash = hashKey(key);
+        if (maxDegree != Neighborhood.NO_MAX_DEGREE
+                && traversal.services.hubs().containsHub(key, keyHash, maxDegree, traversal.version)) {
+            traversal.services.gateway().context().addCount(Counter.HUB_CACHE_HITS, 1);
+            addNeighborhood(index, new Neighborhood(maxDegree + 1, Bytes.EMPTY.openReader(), FIRST_POSITION));
+            return;
+        }
         ByteWriter requests =
-                traversal.services.neighborhoods().startItem(key, traversal.version, isUrgent, this, index);
+                traversal.services.neighborhoods().startItem(keyHash, traversal.version, isUrgent, this, index);
         Neighborhood.writeRequest(key, maxDegree, pageBytes, position, requests);
     }
 
@@ -59,6 +71,20 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
 
     @Override
     public void handleNeighborhood(int index, Neighborhood neighborhood) {
+        if (neighborhood.degree() > maxDegree) {
+            traversal
+                    .services
+                    .hubs()
+                    .addHub(keys[index], hashKey(keys[index]), neighborhood.degree(), traversal.version);
+        }
+        addNeighborhood(index, neighborhood);
+    }
+
+    private long hashKey(byte[] key) {
+        return traversal.services.gateway().context().partitioner().hashKey(key);
+    }
+
+    private void addNeighborhood(int index, Neighborhood neighborhood) {
         neighborhoods[index] = neighborhood;
         if (--pendingCount == 0) {
             onComplete.accept(this);

@@ -8,4 +8,5 @@ record SearchServices(
         NeighborhoodReads neighborhoods,
         EdgeVersions edgeVersions,
         BanFilter banFilter,
+        HubCache hubs,
         SearchMemory memory) {}

@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.gateway.search;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
@@ -25,12 +26,15 @@ public final class Searches {
 
     public Searches(Services gateway) {
         ServerContext context = gateway.context();
+        var edgeVersions = new EdgeVersions(gateway);
+        MemoryBudget budget = context.platform().memory().getBudget();
         services = new SearchServices(
                 gateway,
                 new NeighborhoodReads(context, gateway.dispatcher()),
-                new EdgeVersions(gateway),
+                edgeVersions,
                 new BanFilter(context, gateway.dispatcher()),
-                new SearchMemory(context.platform().memory().getBudget().getSearchBytes()));
+                new HubCache(edgeVersions, budget.getSearchCacheBytes()),
+                new SearchMemory(budget.getSearchBytes()));
         checkSearches = new Admission(context, "searches of checks");
         pathReads = new Admission(context, "searches");
     }

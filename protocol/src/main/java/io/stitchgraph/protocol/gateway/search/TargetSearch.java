@@ -86,12 +86,12 @@ final class TargetSearch {
             joinPaths(side, meetings.getInt(0));
         } else {
             traversal.scheduleSlice(meetings.size(), (count, isUrgent, onEnd) -> {
-                var degrees = new NeighborhoodSlice(traversal, count, isUrgent, result -> {
+                var degrees = new NeighborhoodSlice(traversal, count, maxDegree, isUrgent, result -> {
                     onEnd.run();
                     handleDegrees(side, meetings, result);
                 });
                 for (int index = 0; index < count; index++) {
-                    degrees.readFirstPage(side.getNodes().copyKey(meetings.getInt(index)), maxDegree, 0);
+                    degrees.readFirstPage(side.getNodes().copyKey(meetings.getInt(index)), 0);
                 }
             });
         }
