@@ -42,6 +42,9 @@ final class EdgeVersions {
     private List<Waiter> waiters = new ArrayList<>();
     private @Nullable Confirmation lastConfirmation;
     private long shippedVersion;
+    /** The newest removal in any update, which may follow the version of a search. */
+    private long lastRemovalVersion;
+
     private long requestNanos;
 
     EdgeVersions(Services gateway) {
@@ -52,6 +55,8 @@ final class EdgeVersions {
 
     void handleVersionUpdate(StreamMessage.VersionUpdate update) {
         shippedVersion = update.shipping().computeLowestVersion();
+        lastRemovalVersion =
+                Math.max(lastRemovalVersion, update.shipping().markers().lastRemovalVersion());
         updateConfirmations();
         if (!waiters.isEmpty()) {
             List<Waiter> previousWaiters = waiters;
@@ -108,6 +113,7 @@ final class EdgeVersions {
     /** Returns true only if laterVersion has every edge of version. */
     boolean keepsEdges(long version, long laterVersion) {
         return version <= laterVersion
+                && lastRemovalVersion <= version
                 && laterVersion <= gateway.recentChanges().getLastVersion()
                 && context.view().getMetadata().coversVersion(laterVersion)
                 && !gateway.metadataBarrier().isSkipped(version);
