@@ -181,11 +181,49 @@ groups:
         annotations:
           summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
 
-      - alert: StitchgraphRunawayMerge
-        # The size is 0 until a server has heard from the root.
+      - alert: StitchgraphNewHub
         expr: >-
-          max by (job) (stitchgraph_graph_largest_component_nodes)
-            > 1.2 * max by (job) (stitchgraph_graph_largest_component_nodes offset 10m > 0) + 10000
+          max by (job) (stitchgraph_new_hub_added_edges)
+            > 100 + 0.0005 * sum by (job) (increase(stitchgraph_edges_written_total[10m]))
         labels: { severity: warning }
         annotations:
-          summary: "The largest component grew by over 20% in 10 minutes, to {{ $value | humanize }} nodes."
+          summary: "A node has gained {{ $value | humanize }} edges in 10 minutes; 'stitchgraph hubs --growth' names it."
+
+      - record: job:largest_component_nodes:max
+        # The size is 0 until a server has heard from the root.
+        expr: max by (job) (stitchgraph_graph_largest_component_nodes) > 0
+
+      - alert: StitchgraphGiantJump
+        # The last term allows for three times the growth rate of the half hour before.
+        expr: >-
+          job:largest_component_nodes:max > 1.01 * job:largest_component_nodes:max offset 10m + 1000
+            + clamp_min(job:largest_component_nodes:max offset 10m - job:largest_component_nodes:max offset 40m, 0)
+        labels: { severity: warning }
+        annotations:
+          summary: "The largest component has jumped to {{ $value | humanize }} nodes."
+
+      - record: job:flagged_share:rate10m
+        # Fewer checks would make the share too noisy.
+        expr: >-
+          sum by (job) (increase(stitchgraph_flagged_checks_total[10m]))
+            / (sum by (job) (increase(stitchgraph_answered_checks_total[10m])) >= 5000)
+
+      - alert: StitchgraphFlaggedShareRising
+        expr: job:flagged_share:rate10m > 1.02 * avg_over_time(job:flagged_share:rate10m[1h] offset 10m) + 0.015
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The share of checks with a ban in their component has risen to {{ $value | humanizePercentage }}."
+
+      - record: job:near_ban_share:rate10m
+        # Fewer checks would make the share too noisy.
+        expr: >-
+          sum by (job) (increase(stitchgraph_near_ban_checks_total[10m]))
+            / (sum by (job) (increase(stitchgraph_searched_checks_total[10m])) >= 5000)
+
+      - alert: StitchgraphNearBanShareRising
+        expr: job:near_ban_share:rate10m > 1.02 * avg_over_time(job:near_ban_share:rate10m[1h] offset 10m) + 0.015
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The share of checks with a path to a ban has risen to {{ $value | humanizePercentage }}."

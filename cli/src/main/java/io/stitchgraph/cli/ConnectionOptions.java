@@ -127,6 +127,16 @@ public final class ConnectionOptions {
         return caFile;
     }
 
+    /** Returns the options with which a shell command reaches the same cluster, without a token. */
+    public String formatArguments() {
+        return "--url " + quoteArgument(getUrls().getFirst().toString())
+                + (caFile == null ? "" : " --ca-file " + quoteArgument(caFile.toString()));
+    }
+
+    private static String quoteArgument(String text) {
+        return text.matches("[\\w./:-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+    }
+
     public boolean allowsClearTextToken() {
         return allowsClearTextToken;
     }

@@ -8,11 +8,14 @@ import io.stitchgraph.cli.query.BanCommand;
 import io.stitchgraph.cli.query.ComponentCommand;
 import io.stitchgraph.cli.query.ConnectedCommand;
 import io.stitchgraph.cli.query.ExportCommand;
+import io.stitchgraph.cli.query.HubsCommand;
 import io.stitchgraph.cli.query.MembersCommand;
 import io.stitchgraph.cli.query.NeighborsCommand;
 import io.stitchgraph.cli.query.OperationsCommand;
 import io.stitchgraph.cli.query.PathCommand;
+import io.stitchgraph.cli.query.RemoveCommand;
 import io.stitchgraph.cli.query.StatusCommand;
+import io.stitchgraph.cli.query.UnblockCommand;
 import io.stitchgraph.platform.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,6 +55,9 @@ import picocli.CommandLine.ScopeType;
             PathCommand.class,
             BanCommand.Ban.class,
             BanCommand.Unban.class,
+            HubsCommand.class,
+            RemoveCommand.class,
+            UnblockCommand.class,
             StatusCommand.class,
             AuditCommand.class,
             OperationsCommand.class,

@@ -22,6 +22,11 @@ public interface AsyncStitchgraph {
     CompletableFuture<CheckResult> writeEdgesSkippingPlaceholders(
             List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode);
 
+    CompletableFuture<EdgeWriteResult> writeEdgesSkippingInvalid(List<Edge> edges, List<String> checkNodes);
+
+    CompletableFuture<CheckResult> writeEdgesSkippingInvalid(
+            List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode);
+
     CompletableFuture<Long> writeBans(List<String> nodes, boolean banned);
 
     CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned);

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -53,31 +54,45 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
 
     @Override
     public CompletableFuture<Long> writeEdges(List<Edge> edges) {
-        return sendEdges(edges, List.of(), false, EdgeWriteResult::version);
+        return sendEdges(edges, List.of(), SkipMode.NONE, EdgeWriteResult::version);
     }
 
     @Override
     public CompletableFuture<ComponentsResult> writeEdges(List<Edge> edges, List<String> checkNodes) {
         return sendEdges(
-                edges, checkNodes, false, result -> new ComponentsResult(result.components(), result.version(), 0));
+                edges,
+                checkNodes,
+                SkipMode.NONE,
+                result -> new ComponentsResult(result.components(), result.version(), 0));
     }
 
     @Override
     public CompletableFuture<EdgeWriteResult> writeEdgesSkippingPlaceholders(
             List<Edge> edges, List<String> checkNodes) {
-        return sendEdges(edges, checkNodes, true, Function.identity());
+        return sendEdges(edges, checkNodes, SkipMode.PLACEHOLDERS, Function.identity());
     }
 
     @Override
     public CompletableFuture<CheckResult> writeEdges(
             List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode) {
-        return sendEdgesAndSearch(edges, checkNodes, false, options, edgeMode);
+        return sendEdgesAndSearch(edges, checkNodes, SkipMode.NONE, options, edgeMode);
     }
 
     @Override
     public CompletableFuture<CheckResult> writeEdgesSkippingPlaceholders(
             List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode) {
-        return sendEdgesAndSearch(edges, checkNodes, true, options, edgeMode);
+        return sendEdgesAndSearch(edges, checkNodes, SkipMode.PLACEHOLDERS, options, edgeMode);
+    }
+
+    @Override
+    public CompletableFuture<EdgeWriteResult> writeEdgesSkippingInvalid(List<Edge> edges, List<String> checkNodes) {
+        return sendEdges(edges, checkNodes, SkipMode.INVALID, Function.identity());
+    }
+
+    @Override
+    public CompletableFuture<CheckResult> writeEdgesSkippingInvalid(
+            List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode) {
+        return sendEdgesAndSearch(edges, checkNodes, SkipMode.INVALID, options, edgeMode);
     }
 
     @Override
@@ -246,6 +261,36 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                 RequestEncoder.encodeRequestId(UUID.randomUUID().toString()));
     }
 
+    public CompletableFuture<OperationStatus> startRemoval(Removal removal) {
+        return postOperation("/v1/removals", removal.encodeBody());
+    }
+
+    public CompletableFuture<OperationStatus> unblockNodes(List<String> nodes) {
+        return postOperation("/v1/unblocks", RequestEncoder.encodeObject(json -> {
+            RequestEncoder.writeStrings(json, "nodes", nodes);
+            json.writeStringField("requestId", UUID.randomUUID().toString());
+        }));
+    }
+
+    public CompletableFuture<Long> addBlocks(String secret, List<String> hashes) {
+        byte[] body = RequestEncoder.encodeObject(json -> {
+            json.writeStringField("secret", secret);
+            RequestEncoder.writeStrings(json, "blocks", hashes);
+            json.writeStringField("requestId", UUID.randomUUID().toString());
+        });
+        return send(
+                Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/restore/add-blocks", body),
+                json -> json.getLong("version"));
+    }
+
+    public CompletableFuture<HubsResult> readHubs(int limit) {
+        return sendGet(() -> "/v1/hubs?limit=" + limit, HubsResult::decode);
+    }
+
+    public CompletableFuture<HubsResult> readGrowingHubs(int limit) {
+        return sendGet(() -> "/v1/hubs?order=growth&limit=" + limit, HubsResult::decode);
+    }
+
     public CompletableFuture<OperationStatus> getOperation(String operationId) {
         return sendGet(() -> "/v1/operations/" + encodeParameter(operationId), OperationStatus::decode);
     }
@@ -326,18 +371,20 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
 
     /** Returns the receipts of the batch, as counts by id. */
     CompletableFuture<Map<Long, Long>> stageEdges(
-            String operationId, byte[] edges, @Nullable String routingKey, boolean allowsPlaceholders) {
+            String operationId,
+            byte[] edges,
+            @Nullable String routingKey,
+            boolean allowsPlaceholders,
+            AtomicLong skippedCount) {
         String target = "/v1/loads/edges?operationId=" + encodeParameter(operationId)
                 + (allowsPlaceholders ? "&allowPlaceholders=true" : "");
-        return send(
-                Request.createBinaryWrite(target, edges, routingKey),
-                json ->
-                        json
-                                .getObjects(
-                                        "receipts",
-                                        receipt -> Map.entry(receipt.getLong("id"), receipt.getLong("count")))
-                                .stream()
-                                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+        return send(Request.createBinaryWrite(target, edges, routingKey), json -> {
+            skippedCount.addAndGet(json.hasValue("skippedEdgeCount") ? json.getLong("skippedEdgeCount") : 0);
+            return json
+                    .getObjects("receipts", receipt -> Map.entry(receipt.getLong("id"), receipt.getLong("count")))
+                    .stream()
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        });
     }
 
     CompletableFuture<OperationStatus> finishLoadPart(
@@ -350,6 +397,10 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return postOperation(
                 "/v1/loads/finish-part",
                 RequestEncoder.encodePartEnd(operationId, partNumber, edgeCount, receipts, digest, hasPendingBans));
+    }
+
+    CompletableFuture<EdgeWriteResult> writeBatch(List<Edge> edges) {
+        return sendEdges(edges, List.of(), SkipMode.NONE, Function.identity());
     }
 
     BatchLimiter createBatchGate() {
@@ -370,37 +421,27 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
     }
 
     private <T> CompletableFuture<T> sendEdges(
-            List<Edge> edges,
-            List<String> checkNodes,
-            boolean skipPlaceholders,
-            Function<EdgeWriteResult, T> converter) {
-        return transport.send(createWrite(edges, checkNodes, skipPlaceholders, converter), settings);
+            List<Edge> edges, List<String> checkNodes, SkipMode skipMode, Function<EdgeWriteResult, T> converter) {
+        return transport.send(createWrite(edges, checkNodes, skipMode, converter), settings);
     }
 
     private CompletableFuture<CheckResult> sendEdgesAndSearch(
-            List<Edge> edges,
-            List<String> checkNodes,
-            boolean skipPlaceholders,
-            SearchOptions options,
-            ReadMode edgeMode) {
+            List<Edge> edges, List<String> checkNodes, SkipMode skipMode, SearchOptions options, ReadMode edgeMode) {
         return transport.send(
                 new SearchOperations.WriteAndSearch(
-                        createWrite(edges, checkNodes, skipPlaceholders, Function.identity()),
+                        createWrite(edges, checkNodes, skipMode, Function.identity()),
                         options,
                         Objects.requireNonNull(edgeMode, "edgeMode")),
                 settings);
     }
 
     private <T> Operations.WriteEdges<T> createWrite(
-            List<Edge> edges,
-            List<String> checkNodes,
-            boolean skipPlaceholders,
-            Function<EdgeWriteResult, T> converter) {
+            List<Edge> edges, List<String> checkNodes, SkipMode skipMode, Function<EdgeWriteResult, T> converter) {
         return new Operations.WriteEdges<>(
                 List.copyOf(edges),
                 copyKeys(checkNodes),
-                skipPlaceholders,
-                allowPlaceholders && !skipPlaceholders,
+                skipMode,
+                allowPlaceholders && skipMode == SkipMode.NONE,
                 converter);
     }
 

@@ -46,6 +46,7 @@ public final class BulkLoad {
     private final Map<Integer, Semaphore> permitsByShard = new ConcurrentHashMap<>();
 
     private final AtomicLong acknowledgedCount = new AtomicLong();
+    private final AtomicLong skippedCount = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Map<Long, Long> receipts = new ConcurrentHashMap<>();
     private final AtomicLong pendingBatchCount = new AtomicLong();
@@ -82,6 +83,11 @@ public final class BulkLoad {
         return acknowledgedCount.get();
     }
 
+    /** Returns how many of the acknowledged edges name a blocked node, and so are not stored. */
+    public long getSkippedCount() {
+        return skippedCount.get();
+    }
+
     /**
      * Returns the receipts of the acknowledged batches. After a power loss they show that the cluster still has those.
      * A loader that skips acknowledged edges when it resumes must save them, and pass them to {@link #addReceipts}.
@@ -106,7 +112,8 @@ public final class BulkLoad {
 
     /** Keeps the load from failing as silent while this loader has nothing to send. It does not block or throw. */
     public CompletableFuture<Long> sendHeartbeat() {
-        return client.stageEdges(getOperationId(), new byte[0], null, false).thenApply(noReceipts -> 0L);
+        return client.stageEdges(getOperationId(), new byte[0], null, false, skippedCount)
+                .thenApply(noReceipts -> 0L);
     }
 
     /** Makes the calls that finish this part like those of {@link StitchgraphClient#withRequiredVersion}. */
@@ -261,7 +268,8 @@ public final class BulkLoad {
             batch.length = 0;
             batch.edgeCount = 0;
             requests.removeIf(CompletableFuture::isDone);
-            requests.add(gate.sendBatch(() -> client.stageEdges(getOperationId(), body, routingKey, allowPlaceholders))
+            requests.add(gate.sendBatch(() ->
+                            client.stageEdges(getOperationId(), body, routingKey, allowPlaceholders, skippedCount))
                     .whenComplete((batchReceipts, error) -> {
                         if (error == null) {
                             addReceipts(batchReceipts);

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -25,6 +26,7 @@ public final class EdgeWriter implements AutoCloseable {
     private static final int MAX_EDGES_PER_REQUEST = 10_000;
 
     private final Function<List<Edge>, CompletableFuture<Long>> sender;
+    private final AtomicLong skippedCount = new AtomicLong();
     private final int maxBatchSize;
     private final int maxConcurrentRequests;
     /** The sequence number of the first edge of each unacknowledged request, in ascending order. */
@@ -40,13 +42,19 @@ public final class EdgeWriter implements AutoCloseable {
     private boolean isClosed;
     private @Nullable RuntimeException failure;
 
-    EdgeWriter(Function<List<Edge>, CompletableFuture<Long>> sender, int maxBatchSize, int maxConcurrentRequests) {
+    EdgeWriter(
+            Function<List<Edge>, CompletableFuture<EdgeWriteResult>> sender,
+            int maxBatchSize,
+            int maxConcurrentRequests) {
         if (maxBatchSize < 1 || maxBatchSize > MAX_EDGES_PER_REQUEST) {
             throw new IllegalArgumentException(
                     "maxBatchSize=" + maxBatchSize + " must be from 1 to " + MAX_EDGES_PER_REQUEST);
         }
         ClientOptions.requirePositive("maxConcurrentRequests", maxConcurrentRequests);
-        this.sender = sender;
+        this.sender = edges -> sender.apply(edges).thenApply(result -> {
+            skippedCount.addAndGet(result.skippedEdges().size());
+            return result.version();
+        });
         this.maxBatchSize = maxBatchSize;
         this.maxConcurrentRequests = maxConcurrentRequests;
     }
@@ -148,5 +156,10 @@ public final class EdgeWriter implements AutoCloseable {
 
     private StitchgraphException describeOutcome(StitchgraphException error) {
         return sentCount - getAcknowledgedCount() > unstoredCount ? new UnknownOutcomeException(error) : error;
+    }
+
+    /** Returns how many of the acknowledged edges name a blocked node, and so are not stored. Any thread may call it. */
+    public long getSkippedCount() {
+        return skippedCount.get();
     }
 }

@@ -5,6 +5,7 @@ import java.io.InputStream;
 /** The edges, ban changes and bare nodes of an export. */
 public final class ExportReader extends ExportIterator<ExportRecord> {
     private long banChangeCount;
+    private long blockCount;
 
     ExportReader(InputStream stream) {
         super(stream, "edge");
@@ -20,10 +21,16 @@ public final class ExportReader extends ExportIterator<ExportRecord> {
         return banChangeCount;
     }
 
+    /** Returns the number of blocks that have been read so far. */
+    public long getBlockCount() {
+        return blockCount;
+    }
+
     @Override
     ExportRecord decodeRecord(JsonObject line) {
         ExportRecord record = ResponseDecoder.decodeExportRecord(line);
         banChangeCount += record instanceof BanChange ? 1 : 0;
+        blockCount += record instanceof Block ? 1 : 0;
         return record;
     }
 

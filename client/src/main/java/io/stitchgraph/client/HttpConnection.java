@@ -177,7 +177,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return; // The final response follows.
         }
         Call<?> call = current.call();
-        boolean isSuccess = status.code() == 200;
+        boolean isSuccess = isSuccess(status.code());
         String clusterId = head.headers().get(ClusterBinding.HEADER);
         pool.endpoint.reportedClusterId = clusterId;
         pool.endpoint.reportedStatus = status.code();
@@ -238,7 +238,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         } else {
             close();
         }
-        if (status == 200) {
+        if (isSuccess(status)) {
             endedAttempt.call().handleBody(endedAttempt, new Call.Body(body));
         } else {
             // With another status, it is a proxy's estimate for one URL, and the retry goes to another.
@@ -316,5 +316,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         isReleasePending = false;
         channel.close();
         pool.removeConnection(this);
+    }
+
+    /** A call that starts a removal gets a 202. */
+    private static boolean isSuccess(int status) {
+        return status == 200 || status == 202;
     }
 }

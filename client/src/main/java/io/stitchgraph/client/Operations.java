@@ -16,6 +16,7 @@ import static io.stitchgraph.schema.Request.WRITE_BANS_FIELD_NUMBER;
 import static io.stitchgraph.schema.Request.WRITE_EDGES_FIELD_NUMBER;
 import static io.stitchgraph.schema.WriteEdges.CHECK_FIELD_NUMBER;
 import static io.stitchgraph.schema.WriteEdges.EDGES_FIELD_NUMBER;
+import static io.stitchgraph.schema.WriteEdges.SKIP_INVALID_FIELD_NUMBER;
 import static io.stitchgraph.schema.WriteEdges.SKIP_PLACEHOLDERS_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
@@ -38,7 +39,7 @@ final class Operations {
     record WriteEdges<T>(
             List<Edge> edges,
             List<String> checkNodes,
-            boolean skipPlaceholders,
+            SkipMode skipMode,
             boolean allowPlaceholders,
             Function<EdgeWriteResult, T> converter)
             implements StreamOperation<T> {
@@ -61,7 +62,7 @@ final class Operations {
             return Request.createPost(
                     getKind(),
                     RequestEncoder.appendAllowPlaceholders("/v1/edges", allowPlaceholders),
-                    RequestEncoder.encodeEdges(edges, checkNodes, skipPlaceholders, otherFields));
+                    RequestEncoder.encodeEdges(edges, checkNodes, skipMode, otherFields));
         }
 
         @Override
@@ -71,7 +72,8 @@ final class Operations {
 
         T decodeJson(JsonObject json) {
             ComponentsResult result = ResponseDecoder.decodeComponents(json, checkNodes);
-            List<Integer> skippedEdges = skipPlaceholders ? json.getValues("skippedEdges", Integer.class) : List.of();
+            List<Integer> skippedEdges =
+                    json.hasValue("skippedEdges") ? json.getValues("skippedEdges", Integer.class) : List.of();
             return converter.apply(new EdgeWriteResult(result.components(), result.version(), skippedEdges));
         }
 
@@ -122,8 +124,9 @@ final class Operations {
             for (String node : checkNodes) {
                 writer.writeText(CHECK_FIELD_NUMBER, node);
             }
-            if (skipPlaceholders) {
-                writer.writeNumber(SKIP_PLACEHOLDERS_FIELD_NUMBER, 1);
+            if (skipMode != SkipMode.NONE) {
+                writer.writeNumber(
+                        skipMode == SkipMode.INVALID ? SKIP_INVALID_FIELD_NUMBER : SKIP_PLACEHOLDERS_FIELD_NUMBER, 1);
             }
         }
 
@@ -211,6 +214,9 @@ final class Operations {
             return new BanResult(
                     result.getVersion(),
                     result.getSkippedNodesList().stream()
+                            .map(ByteString::toStringUtf8)
+                            .toList(),
+                    result.getBlockedNodesList().stream()
                             .map(ByteString::toStringUtf8)
                             .toList());
         }

@@ -53,25 +53,14 @@ final class RequestEncoder {
         return target + (target.indexOf('?') < 0 ? '?' : '&') + name + '=' + value;
     }
 
-    static byte[] encodeEdges(
-            List<Edge> edges, List<String> checkNodes, boolean skipPlaceholders, FieldWriter otherFields) {
+    static byte[] encodeEdges(List<Edge> edges, List<String> checkNodes, SkipMode skipMode, FieldWriter otherFields) {
         return encodeObject(json -> {
-            json.writeArrayFieldStart("edges");
-            for (Edge edge : edges) {
-                json.writeStartObject();
-                json.writeStringField("source", edge.source());
-                json.writeStringField("target", edge.target());
-                if (!edge.type().equals(Edge.DEFAULT_TYPE)) {
-                    json.writeStringField("type", edge.type());
-                }
-                json.writeEndObject();
-            }
-            json.writeEndArray();
+            writeEdges(json, edges);
             if (!checkNodes.isEmpty()) {
                 writeStrings(json, "check", checkNodes);
             }
-            if (skipPlaceholders) {
-                json.writeBooleanField("skipPlaceholders", true);
+            if (skipMode != SkipMode.NONE) {
+                json.writeBooleanField(skipMode == SkipMode.INVALID ? "skipInvalid" : "skipPlaceholders", true);
             }
             otherFields.writeFields(json);
         });
@@ -180,6 +169,20 @@ final class RequestEncoder {
 
     static byte[] encodeEmptyObject() {
         return encodeObject(json -> {});
+    }
+
+    static void writeEdges(JsonGenerator json, List<Edge> edges) throws IOException {
+        json.writeArrayFieldStart("edges");
+        for (Edge edge : edges) {
+            json.writeStartObject();
+            json.writeStringField("source", edge.source());
+            json.writeStringField("target", edge.target());
+            if (!edge.type().equals(Edge.DEFAULT_TYPE)) {
+                json.writeStringField("type", edge.type());
+            }
+            json.writeEndObject();
+        }
+        json.writeEndArray();
     }
 
     static void writeStrings(JsonGenerator json, String name, List<String> values) throws IOException {

@@ -30,6 +30,16 @@ public interface Stitchgraph {
     EdgeWriteResult writeEdgesSkippingPlaceholders(List<Edge> edges, List<String> checkNodes);
 
     /**
+     * Like {@link #writeEdgesSkippingPlaceholders(List, List)}, but also skips each edge with any other invalid key or type,
+     * such as an address with a line break. So nothing that a customer enters fails the check.
+     */
+    EdgeWriteResult writeEdgesSkippingInvalid(List<Edge> edges, List<String> checkNodes);
+
+    /** Like {@link #writeEdgesSkippingInvalid(List, List)}, with a search for the nearest ban from each of checkNodes. */
+    CheckResult writeEdgesSkippingInvalid(
+            List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode);
+
+    /**
      * Like {@link #writeEdges(List, List)}, and also searches the nearest ban from each of 1 to 16 checkNodes. A search that
      * fails is a {@link NearestBan.Failure} in the result, and does not fail the write.
      *

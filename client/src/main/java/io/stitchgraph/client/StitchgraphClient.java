@@ -114,6 +114,17 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     }
 
     @Override
+    public EdgeWriteResult writeEdgesSkippingInvalid(List<Edge> edges, List<String> checkNodes) {
+        return transport.await(() -> async.writeEdgesSkippingInvalid(edges, checkNodes));
+    }
+
+    @Override
+    public CheckResult writeEdgesSkippingInvalid(
+            List<Edge> edges, List<String> checkNodes, SearchOptions options, ReadMode edgeMode) {
+        return transport.await(() -> async.writeEdgesSkippingInvalid(edges, checkNodes, options, edgeMode));
+    }
+
+    @Override
     public long writeBans(List<String> nodes, boolean banned) {
         return transport.await(() -> async.writeBans(nodes, banned));
     }
@@ -250,7 +261,7 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     public EdgeWriter createEdgeWriter(int maxBatchSize, int maxConcurrentRequests) {
         BatchLimiter gate = async.createBatchGate();
         return new EdgeWriter(
-                edges -> gate.sendBatch(() -> async.writeEdges(edges)), maxBatchSize, maxConcurrentRequests);
+                edges -> gate.sendBatch(() -> async.writeBatch(edges)), maxBatchSize, maxConcurrentRequests);
     }
 
     /** Creates those of 1 to 10,000 nodes that are absent, without edges. Returns a version that contains them all. */
@@ -302,6 +313,31 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     /** Starts to recompute a fresh or pinned version. It passes if it is DONE and its count mismatchCount is 0. */
     public OperationStatus startAudit(ReadMode mode) {
         return transport.await(() -> async.startAudit(mode));
+    }
+
+    /** Starts removal, which is then durable. {@link #awaitOperation} waits for its version. Needs the admin role. */
+    public OperationStatus startRemoval(Removal removal) {
+        return transport.await(() -> async.startRemoval(removal));
+    }
+
+    /** Ends the blocks of up to 10,000 nodes. The result is done, and its nodeCount says how many had one. Needs the admin role. */
+    public OperationStatus unblockNodes(List<String> nodes) {
+        return transport.await(() -> async.unblockNodes(nodes));
+    }
+
+    /** Applies up to 10,000 {@link Block}s of an export, whose nodes must not exist here. Returns a version with them. */
+    public long addBlocks(String secret, List<String> hashes) {
+        return transport.await(() -> async.addBlocks(secret, hashes));
+    }
+
+    /** Reads up to 1,000 nodes of the highest degree, at a fresh version. */
+    public HubsResult readHubs(int limit) {
+        return transport.await(() -> async.readHubs(limit));
+    }
+
+    /** Like {@link #readHubs}, for the nodes that have gained the most edges in about the last 10 minutes. */
+    public HubsResult readGrowingHubs(int limit) {
+        return transport.await(() -> async.readGrowingHubs(limit));
     }
 
     /** Throws NOT_FOUND if the cluster does not know operationId. It keeps about 100 operations that have ended. */

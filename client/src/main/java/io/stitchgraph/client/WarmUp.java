@@ -61,7 +61,7 @@ final class WarmUp {
         var write = new Operations.WriteEdges<>(
                 List.of(new Edge(key, "probe:a", "probe"), new Edge(key, "probe:b")),
                 List.of(key),
-                false,
+                SkipMode.NONE,
                 false,
                 Function.<EdgeWriteResult>identity());
         write.isStreamable();

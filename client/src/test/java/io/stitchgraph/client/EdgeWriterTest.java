@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Timeout;
 class EdgeWriterTest {
     private final List<List<Edge>> batches = new CopyOnWriteArrayList<>();
     private final List<CompletableFuture<Long>> responses = new CopyOnWriteArrayList<>();
-    private final EdgeWriter writer = new EdgeWriter(this::sendBatch, 3, 2);
+    private final EdgeWriter writer = new EdgeWriter(
+            edges -> sendBatch(edges).thenApply(version -> new EdgeWriteResult(List.of(), version, List.of())), 3, 2);
 
     private CompletableFuture<Long> sendBatch(List<Edge> edges) {
         CompletableFuture<Long> response = new CompletableFuture<>();

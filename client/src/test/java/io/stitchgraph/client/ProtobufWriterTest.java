@@ -19,7 +19,7 @@ class ProtobufWriterTest {
         var write = new Operations.WriteEdges<>(
                 Collections.nCopies(edgeCount, new Edge(key, "b😀", "t")),
                 List.of(key),
-                true,
+                SkipMode.PLACEHOLDERS,
                 false,
                 Function.identity());
         var edge = io.stitchgraph.schema.Edge.newBuilder()

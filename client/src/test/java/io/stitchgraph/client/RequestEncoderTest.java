@@ -19,7 +19,7 @@ class RequestEncoderTest {
         byte[] body = RequestEncoder.encodeEdges(
                 Collections.nCopies(10_000, new Edge(key, key, text.repeat(16))),
                 Collections.nCopies(1_000, key),
-                true,
+                SkipMode.PLACEHOLDERS,
                 json -> {});
 
         assertThat(body.length).isLessThanOrEqualTo(MAX_BODY_BYTES);

@@ -58,7 +58,7 @@ class RoutingTest extends StreamFixture {
         var write = new Operations.WriteEdges<>(
                 List.of(new Edge("x", "a"), new Edge("y", "b"), new Edge("y", "c")),
                 List.of(),
-                false,
+                SkipMode.NONE,
                 false,
                 EdgeWriteResult::version);
         assertThat(write.findRoutingKey()).isEqualTo("y");

@@ -370,6 +370,46 @@ paths:
               schema: { $ref: "#/components/schemas/Operation" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/removals:
+    post:
+      operationId: startRemoval
+      summary: Starts to remove edges, nodes, a bulk load or a range of versions, in one version. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/RemovalStart" }
+            example: { nodes: ["address:n-a"], block: true }
+      responses:
+        "202":
+          description: The operation is durable. /v1/operations/{id} reports its end.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Operation" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/unblocks:
+    post:
+      operationId: unblockNodes
+      summary: Ends the blocks of nodes. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Unblock" }
+            example: { nodes: ["address:n-a"] }
+      responses:
+        "202":
+          description: The operation is durable. /v1/operations/{id} reports its end.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Operation" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/audits:
     post:
       operationId: startAudit
@@ -427,7 +467,7 @@ paths:
   /v1/operations/cancel:
     post:
       operationId: cancelOperation
-      summary: Fails an operation, unless it has ended. Needs the write role.
+      summary: Fails an operation, unless it has ended. Needs the write role, and the admin role for a removal or an unblock.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
@@ -482,6 +522,26 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/RestoreBans" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/restore/add-blocks:
+    post:
+      operationId: addBlocks
+      summary: Applies blocks of an export, whose nodes must not exist. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/RestoreBlocks" }
+            example: { secret: 000102030405060708090a0b0c0d0e0f, blocks: [f00102030405060708090a0b0c0d0e0f] }
+      responses:
+        "202":
+          description: The operation is durable. /v1/operations/{id} reports its end.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Operation" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/restore/finish-files:
@@ -902,6 +962,10 @@ components:
           type: boolean
           default: false
           description: Skips each edge with an empty key, or a blank or placeholder id, at either end, instead of refusing the request.
+        skipInvalid:
+          type: boolean
+          default: false
+          description: Skips each edge with an invalid, null or placeholder key or type, instead of refusing the request.
     EdgeWriteResult:
       type: object
       required: [version]
@@ -911,7 +975,7 @@ components:
         skippedEdges:
           type: array
           items: { type: integer, minimum: 0 }
-          description: With skipPlaceholders, the ascending indexes of the edges that were not stored.
+          description: The ascending indexes of the edges that were skipped on request, or that name a blocked node. Present with skipPlaceholders or skipInvalid, or if there is one.
     BanWrite:
       type: object
       additionalProperties: false
@@ -934,7 +998,11 @@ components:
         version: { $ref: "#/components/schemas/Version" }
         skippedNodes:
           type: array
-          description: Present if the request has basedOnVersion.
+          description: Present if the request has basedOnVersion, or names a blocked node.
+          items: { $ref: "#/components/schemas/Key" }
+        blockedNodes:
+          type: array
+          description: Those of skippedNodes that are blocked, if any. A ban of only blocked nodes is a 400.
           items: { $ref: "#/components/schemas/Key" }
     NodeList:
       type: object
@@ -1026,6 +1094,7 @@ components:
         - $ref: "#/components/schemas/BanChange"
         - $ref: "#/components/schemas/NodeComponent"
         - $ref: "#/components/schemas/BareNode"
+        - $ref: "#/components/schemas/Block"
         - $ref: "#/components/schemas/ExportEnd"
     BareNode:
       type: object
@@ -1062,6 +1131,7 @@ components:
         version: { $ref: "#/components/schemas/Version" }
         edgeCount: { $ref: "#/components/schemas/Count" }
         clusterId: { type: string }
+        blockCount: { $ref: "#/components/schemas/Count", description: Absent if it is 0. }
         shard: { type: integer, description: Absent if the export has all shards. }
         shardCount: { type: integer }
     NodeWrite:
@@ -1095,6 +1165,7 @@ components:
       required: [edgeCount, receipts]
       properties:
         edgeCount: { type: integer, format: int64 }
+        skippedEdgeCount: { type: integer, description: "How many of those name a blocked node, and so are not stored. Absent if it is 0." }
         receipts: { type: array, maxItems: 50000, items: { $ref: "#/components/schemas/LoadReceipt" } }
     LoadReceipt:
       type: object
@@ -1121,6 +1192,54 @@ components:
         edgeCount: { type: integer, format: int64 }
         version: { type: integer, format: int64, description: "The version at the part's first end, and the basedOnVersion of its unbans." }
         digest: { type: integer, format: int64, description: Absent if the part's end had none. }
+    RemovalStart:
+      type: object
+      description: It has exactly one of edges, nodes, loadOperationId, and fromVersion with toVersion.
+      additionalProperties: false
+      properties:
+        edges:
+          type: array
+          description: Matches these edges. Their nodes stay.
+          minItems: 1
+          maxItems: 10000
+          items: { $ref: "#/components/schemas/Edge" }
+        nodes:
+          type: array
+          description: Removes these nodes, their edges and their bans. It fails if one is banned after this request.
+          minItems: 1
+          maxItems: 10000
+          items: { $ref: "#/components/schemas/Key" }
+        block: { type: boolean, default: false, description: "With nodes: later writes, loads and imports skip them." }
+        loadOperationId: { type: string, description: Matches the edges of this bulk load that no other write or load has stored. }
+        fromVersion: { $ref: "#/components/schemas/Version", description: Matches the edges whose first version is from this one to toVersion. }
+        toVersion: { $ref: "#/components/schemas/Version" }
+        removeIsolatedNodes: { type: boolean, default: false, description: Also removes the unbanned nodes that are left without an edge. }
+        dryRun: { type: boolean, default: false, description: Only reports removedEdgeCount. }
+        requestId: { type: string, maxLength: 128, description: A request with the same id returns the same operation. }
+    Unblock:
+      type: object
+      additionalProperties: false
+      required: [nodes]
+      properties:
+        nodes: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Key" } }
+        requestId: { type: string, maxLength: 128, description: A request with the same id returns the same operation. }
+    RestoreBlocks:
+      type: object
+      additionalProperties: false
+      required: [secret, blocks]
+      properties:
+        secret: { $ref: "#/components/schemas/BlockHash" }
+        blocks: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/BlockHash" } }
+        requestId: { type: string, maxLength: 128 }
+    BlockHash: { type: string, pattern: "^[0-9a-fA-F]{32}$" }
+    Block:
+      type: object
+      description: A blocked key, as the first 128 bits of the SHA-256 of the secret's bytes and the key.
+      required: [block, secret, version]
+      properties:
+        block: { $ref: "#/components/schemas/BlockHash" }
+        secret: { $ref: "#/components/schemas/BlockHash" }
+        version: { $ref: "#/components/schemas/Version" }
     AuditStart:
       type: object
       properties:
@@ -1142,7 +1261,7 @@ components:
       properties:
         operationId: { type: string }
         state: { type: string, enum: [running, done, failed] }
-        kind: { type: string, description: "load or audit; later releases add kinds." }
+        kind: { type: string, description: "load, audit, removal, unblock, or block for the blocks of an export; later releases add kinds." }
         name: { type: string }
         attempt: { type: integer }
         version: { type: [integer, "null"], format: int64, description: "The version that it made or audited, once done." }
@@ -1157,6 +1276,8 @@ components:
         nodeCount: { type: integer, format: int64 }
         componentCount: { type: integer, format: int64 }
         largestComponentSize: { type: integer, format: int64 }
+        removedEdgeCount: { type: integer, format: int64 }
+        removedNodeCount: { type: integer, format: int64, description: Absent from a dry run. }
         mismatchCount: { type: integer, format: int64, description: "An audit passes if this is 0." }
         uncheckedReplicaCount: { type: integer, format: int64, description: The replicas that an audit could not reach. }
         findings: { type: array, items: { type: string }, description: An audit's first mismatches. }

@@ -6,6 +6,7 @@ import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.core.block.BlockHasher;
 import io.stitchgraph.platform.StepDurations;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
@@ -135,10 +136,18 @@ class FakeGraphService implements GraphService {
             List<Edge> newEdges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback) {
         complete(timeoutMillis, callback, () -> {
             long newVersion = nextVersion();
-            edges.addAll(newEdges.stream()
-                    .map(edge -> new VersionedEdge(edge, newVersion))
-                    .toList());
-            return describeNodes(checkKeys, new ReadStamp(newVersion, ReadStamp.NO_LAG));
+            List<Integer> skippedIndexes = new ArrayList<>();
+            List<VersionedEdge> storedEdges = new ArrayList<>();
+            for (int index = 0; index < newEdges.size(); index++) {
+                if (operations.blocks.containsKey(newEdges.get(index).target(), new BlockHasher())) {
+                    skippedIndexes.add(index);
+                } else {
+                    storedEdges.add(new VersionedEdge(newEdges.get(index), newVersion));
+                }
+            }
+            edges.addAll(storedEdges);
+            Components result = describeNodes(checkKeys, new ReadStamp(newVersion, ReadStamp.NO_LAG));
+            return new Components(result.nodes(), result.stamp(), skippedIndexes);
         });
     }
 

@@ -6,6 +6,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.block.BlockChange;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
@@ -33,6 +34,7 @@ final class FakeOperationService implements OperationService {
     final Map<Integer, List<Edge>> edgesByShard = new ConcurrentHashMap<>();
     volatile OperationTable table = OperationTable.EMPTY;
     volatile BlockList blocks = BlockList.EMPTY;
+    volatile RemovalRequest lastRemoval;
 
     @Override
     public void startLoad(
@@ -67,6 +69,13 @@ final class FakeOperationService implements OperationService {
     @Override
     public void startAudit(String requestId, ReadMode mode, long timeoutMillis, Callback<OperationStatus> callback) {
         startOperation(new OperationRecord.Definition(OperationKind.AUDIT, requestId, TAG, 0, 0), null, callback);
+    }
+
+    @Override
+    public void startRemoval(
+            String requestId, RemovalRequest request, long timeoutMillis, Callback<OperationStatus> callback) {
+        lastRemoval = request;
+        startOperation(new OperationRecord.Definition(OperationKind.REMOVAL, requestId, TAG, 0, 0), null, callback);
     }
 
     @Override

@@ -66,8 +66,8 @@ class OpenApiTest {
             RawClient.Response response = sendExample(operation, "");
             assertThat(response.status())
                     .as(operation.path() + " " + response.body())
-                    .isEqualTo(200);
-            assertDescribed(response, operation.definition().at("/responses/200"));
+                    .isEqualTo(getSuccessStatus(operation));
+            assertDescribed(response, operation.definition().at("/responses/" + response.status()));
         }
     }
 
@@ -81,7 +81,7 @@ class OpenApiTest {
                     long maximum = schema.get("maximum").asLong();
                     assertThat(sendExample(operation, prefix + maximum).status())
                             .as(operation.path() + prefix)
-                            .isEqualTo(200);
+                            .isEqualTo(getSuccessStatus(operation));
                     RawClient.Response refusal = sendExample(operation, prefix + (maximum + 1));
                     refusal.assertError(400, "INVALID_ARGUMENT");
                     assertDescribed(
@@ -160,5 +160,9 @@ class OpenApiTest {
 
     private JsonNode resolveReference(JsonNode node) {
         return node.has("$ref") ? description.at(node.get("$ref").asText().substring(1)) : node;
+    }
+
+    private static int getSuccessStatus(Operation operation) {
+        return operation.definition().get("responses").has("202") ? 202 : 200;
     }
 }

@@ -20,6 +20,7 @@ import io.stitchgraph.importer.write.BulkStarter;
 import io.stitchgraph.importer.write.Checkpoint;
 import io.stitchgraph.importer.write.ClusterWriter;
 import io.stitchgraph.importer.write.EdgeStream;
+import io.stitchgraph.importer.write.ExportBlocks;
 import io.stitchgraph.importer.write.ExportConflicts;
 import io.stitchgraph.importer.write.InputEstimator;
 import io.stitchgraph.importer.write.RestoreSession;
@@ -56,8 +57,8 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         abbreviateSynopsis = true,
         description = "Load edges or bans from CSV, TSV, Parquet or JSON Lines, or restore an export.",
-        footer = "%nAn edge cannot be removed, so try a new kind of file with --dry-run first."
-                + " Importing a file again changes nothing.")
+        footer = "%nTry a new kind of file with --dry-run first. Importing a file again changes nothing."
+                + " It ends by printing the command that removes its new edges.")
 public final class ImportCommand implements Callable<Integer> {
     /** Stored input ids cover all of these options of release 0.4.0. A later option counts only if it is given. */
     private static final Set<String> OPTIONS_OF_RELEASE_040 = Set.of(
@@ -232,6 +233,10 @@ public final class ImportCommand implements Callable<Integer> {
         if (isMerge || isRestore) {
             try (var client = new StitchgraphClient(createClientOptions(connection.getUrls()))) {
                 conflicts = ExportConflicts.readConflicts(client, sink.getBans());
+                if (!sink.getBlocks().isEmpty()
+                        && client.getStatus().findRestore().isEmpty()) {
+                    ExportBlocks.compareWithCluster(client, sink).printPresentNodes(getErrorWriter());
+                }
             }
             conflicts.printLists(getErrorWriter());
         }
@@ -256,8 +261,9 @@ public final class ImportCommand implements Callable<Integer> {
             admitExports(writer, () -> plan.scanExports(maxBadRowCount, getErrorWriter()));
             var sink = new RecordSink(input, writer, getErrorWriter(), maxBadRowCount);
             ClusterWriter.Result result;
+            BulkLoad load;
             try {
-                BulkLoad load = BulkStarter.startPart(client, part, concurrency, inputFiles, checkpoint);
+                load = BulkStarter.startPart(client, part, concurrency, inputFiles, checkpoint);
                 writer.verifyWrites(); // Every history that has the load then has the beginning of the restore.
                 writer.observeVersion(new BulkImport(client, load, part.number(), checkpoint, writer, getErrorWriter())
                         .loadEdges(
@@ -276,7 +282,12 @@ public final class ImportCommand implements Callable<Integer> {
                 throw new IOException(e.getMessage() + describeRestore(writer), e);
             }
             checkpoint.deleteFile();
-            reportResult(sink, result);
+            reportResult(
+                    sink,
+                    result,
+                    writer,
+                    load.getSkippedCount(),
+                    () -> createUndoAdvice(sink).printForLoad(load.getOperationId(), part.partCount()));
             return sink;
         }
     }
@@ -308,11 +319,13 @@ public final class ImportCommand implements Callable<Integer> {
                     TimeUnit.SECONDS);
             RecordSink sink;
             ClusterWriter.Result result;
+            long startVersion;
             try {
                 if (checked != null) {
                     writer.pinCurrentVersion();
                     writer.writeBans(checked);
                 }
+                startVersion = writer.readVersion();
                 // The check has reported the bad rows.
                 PrintWriter messageWriter = checked == null ? getErrorWriter() : new PrintWriter(Writer.nullWriter());
                 sink = resumableWriter == null
@@ -334,7 +347,16 @@ public final class ImportCommand implements Callable<Integer> {
             if (checkpointFile != null) {
                 Files.delete(checkpointFile);
             }
-            reportResult(sink, result);
+            reportResult(
+                    sink,
+                    result,
+                    writer,
+                    0,
+                    () -> createUndoAdvice(sink)
+                            .printForVersions(
+                                    startVersion + 1,
+                                    writer.getEdgeVersion(),
+                                    resumableWriter != null && resumableWriter.getSkippedCount() > 0));
             return sink;
         }
     }
@@ -433,10 +455,24 @@ public final class ImportCommand implements Callable<Integer> {
         return new ImportReport(sink, result, getOutputWriter(), getErrorWriter());
     }
 
-    private void reportResult(RecordSink sink, ClusterWriter.Result result) {
+    private UndoAdvice createUndoAdvice(RecordSink sink) {
+        return new UndoAdvice(
+                connection.formatArguments(), !sink.getBans().getBannedNodes().isEmpty(), getErrorWriter());
+    }
+
+    private void reportResult(
+            RecordSink sink,
+            ClusterWriter.Result result,
+            ClusterWriter writer,
+            long skippedLoadEdgeCount,
+            Runnable printUndo) {
         ImportReport report = createReport(sink, result);
         report.printSummary("imported", isJson);
         report.printSkippedNodes();
+        report.printBlockedRecords(writer.getSkippedEdgeCount() + skippedLoadEdgeCount, writer.getBlockedNodes());
+        if (sink.getEdgeCount() > 0 && writer.getSession().getRestoreId() == RestoreSession.NO_RESTORE) {
+            printUndo.run();
+        }
         report.checkRestore(isRestore, hasDirectory(), connection.getUrls().getFirst());
     }
 

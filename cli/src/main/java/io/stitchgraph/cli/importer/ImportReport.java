@@ -13,6 +13,7 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** Prints what an import of sink has done, and what it has left undone. */
 record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter outputWriter, PrintWriter errorWriter) {
@@ -54,6 +55,13 @@ record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter ou
                             : "; skipped " + formatCount(sink.getMissingCellCount(), "missing value")));
         }
         outputWriter.flush();
+    }
+
+    void printBlockedRecords(long edgeCount, Set<String> bannedNodes) {
+        if (edgeCount > 0) {
+            errorWriter.println("skipped " + formatCount(edgeCount, "edge") + " of the input with a blocked node");
+        }
+        bannedNodes.forEach(node -> errorWriter.println("skipped the ban of " + escapeText(node) + ": it is blocked"));
     }
 
     void printSkippedNodes() {

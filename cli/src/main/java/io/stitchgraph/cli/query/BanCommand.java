@@ -87,9 +87,18 @@ public abstract sealed class BanCommand implements Callable<Integer> {
         if (skippedNodes.isEmpty()) {
             return 0;
         }
-        output.printNote("skipped " + TerminalText.formatCount(skippedNodes.size(), "node") + " with a newer "
-                + (banned ? "unban" : "ban") + "; run the command again"
-                + (basedOnVersion == null ? "" : " without --based-on-version") + " to override it");
+        int blockedCount = result.blockedNodes().size();
+        if (blockedCount > 0) {
+            output.printNote("skipped " + TerminalText.formatCount(blockedCount, "blocked node")
+                    + "; 'unblock' allows a ban again");
+        }
+        if (blockedCount == skippedNodes.size()) {
+            return 1;
+        }
+        output.printNote(
+                "skipped " + TerminalText.formatCount(skippedNodes.size() - blockedCount, "node") + " with a newer "
+                        + (banned ? "unban" : "ban") + "; run the command again"
+                        + (basedOnVersion == null ? "" : " without --based-on-version") + " to override it");
         return 1;
     }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.BareNode;
+import io.stitchgraph.client.Block;
 import io.stitchgraph.client.ComponentExportReader;
 import io.stitchgraph.client.ExportIterator;
 import io.stitchgraph.client.ExportOrigin;
@@ -46,6 +47,9 @@ final class ExportFormats {
                 writeSummaryFields(json, reader);
                 if (reader instanceof ExportReader graph) {
                     json.writeNumberField("banChangeCount", graph.getBanChangeCount());
+                    if (graph.getBlockCount() > 0) {
+                        json.writeNumberField("blockCount", graph.getBlockCount());
+                    }
                 }
             });
         }
@@ -132,6 +136,11 @@ final class ExportFormats {
             case BareNode node -> {
                 json.writeStringField("node", node.node());
                 json.writeNumberField("version", node.version());
+            }
+            case Block block -> {
+                json.writeStringField("block", block.hash());
+                json.writeStringField("secret", block.secret());
+                json.writeNumberField("version", block.version());
             }
             case NodeComponent node -> {
                 json.writeStringField("node", formatKey.apply(node.node()));

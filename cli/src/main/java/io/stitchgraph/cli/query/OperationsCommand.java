@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code operations} command. */
-@Command(name = "operations", sortOptions = false, description = "Show bulk loads and audits, or cancel one.")
+@Command(name = "operations", sortOptions = false, description = "Show bulk loads, removals and audits, or cancel one.")
 public final class OperationsCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;

@@ -64,7 +64,23 @@ class AlertRulesIT {
             createCase("FileDamaged", "stitchgraph_damaged_files_total{", "0x60 1x60"),
             createCase("FileUnrepaired", "stitchgraph_unrepaired_files{", "0x60 1x60"),
             createCase("CertificateExpiring", "stitchgraph_certificate_expiry_timestamp_seconds{", "2596000x120"),
-            createCase("RunawayMerge", "stitchgraph_graph_largest_component_nodes{", "50000x105 90000x15"));
+            // A junk address in 1% of the payments, and a wrong file that adds 7% to a giant which grows anyway.
+            Map.entry(
+                    "NewHub",
+                    List.of(
+                            new Series("stitchgraph_new_hub_added_edges{", "40x100 812x20"),
+                            new Series("stitchgraph_edges_written_total{", "0+32500x120"))),
+            createCase("GiantJump", "stitchgraph_graph_largest_component_nodes{", "900000+1000x104 1075000+1000x15"),
+            Map.entry(
+                    "FlaggedShareRising",
+                    List.of(
+                            new Series("stitchgraph_flagged_checks_total{", "0+6040x95 580260+6460x24"),
+                            new Series("stitchgraph_answered_checks_total{", "0+10000x120"))),
+            Map.entry(
+                    "NearBanShareRising",
+                    List.of(
+                            new Series("stitchgraph_near_ban_checks_total{", "0+210x95 20400+450x24"),
+                            new Series("stitchgraph_searched_checks_total{", "0+10000x120"))));
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path path;
@@ -102,9 +118,9 @@ class AlertRulesIT {
     }
 
     @Test
-    void takesNoUnknownSizeForStartOfRunawayMerge() throws Exception {
+    void takesNoUnknownSizeForStartOfGiantJump() throws Exception {
         checkAlerts(Map.ofEntries(createCase(
-                "RunawayMerge", "stitchgraph_graph_largest_component_nodes{", "50000x42 0x4 50000x57 90000x15")));
+                "GiantJump", "stitchgraph_graph_largest_component_nodes{", "50000x42 0x4 50000x57 90000x15")));
     }
 
     @ParameterizedTest

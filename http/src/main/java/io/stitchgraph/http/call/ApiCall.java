@@ -89,7 +89,7 @@ public abstract class ApiCall {
     }
 
     /** Returns the timeout for the next service call, which is at least 1. Receiving the request takes none of it. */
-    final long getRemainingMillis() {
+    public final long getRemainingMillis() {
         return Math.max(1, timeoutMillis - trace.getUsedTimeoutNanos() / 1_000_000);
     }
 

@@ -2,6 +2,7 @@ package io.stitchgraph.http.call;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.key.KeyValidator;
+import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
@@ -13,6 +14,7 @@ import io.stitchgraph.protocol.api.NearestBanQuery;
 import io.stitchgraph.protocol.api.PathQuery;
 import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -47,7 +49,7 @@ public final class GraphCalls {
             call.<CheckResult>callService(
                     callback -> service.writeEdgesAndSearch(
                             edges, checkKeys, query, call.getRemainingMillis(), lagMeter.wrapCallback(callback)),
-                    result -> handler.accept(lagMeter.addElapsedTime(result)));
+                    result -> finishCheck(call, lagMeter.addElapsedTime(result), handler));
             return;
         }
         call.<Components>callService(
@@ -58,7 +60,12 @@ public final class GraphCalls {
                         service.writeEdges(edges, checkKeys, call.getRemainingMillis(), callback);
                     }
                 },
-                result -> handler.accept(new CheckResult(result, List.of())));
+                result -> finishCheck(call, new CheckResult(result, List.of()), handler));
+    }
+
+    private static void finishCheck(ApiCall call, CheckResult result, Consumer<CheckResult> handler) {
+        call.context.statistics().checkOutcomes.recordCheck(result);
+        handler.accept(result);
     }
 
     public void writeBans(
@@ -80,7 +87,20 @@ public final class GraphCalls {
 
     private void submitBans(ApiCall call, GraphRequests.BanWrite write, Consumer<BanResult> handler) {
         var request = new BanRequest(write.keys(), write.banned(), write.basedOnVersion(), write.idempotencyKey());
-        call.callService(callback -> service.writeBans(request, call.getRemainingMillis(), callback), handler);
+        call.<BanResult>callService(
+                callback -> service.writeBans(request, call.getRemainingMillis(), callback), result -> {
+                    if (!result.blockedKeys().isEmpty()
+                            && result.blockedKeys().size()
+                                    == write.keys().stream()
+                                            .map(ByteBuffer::wrap)
+                                            .distinct()
+                                            .count()) {
+                        // The importer recognizes this text.
+                        throw ApiException.createInvalidArgument(
+                                "nodes has only blocked nodes, which cannot be banned before /v1/unblocks has ended their blocks");
+                    }
+                    handler.accept(result);
+                });
     }
 
     public void readConnected(ApiCall call, byte[] first, byte[] second, ReadMode mode, Read.Format<Connected> format) {

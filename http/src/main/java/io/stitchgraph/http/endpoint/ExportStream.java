@@ -5,7 +5,10 @@ import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.block.BlockGroup;
+import io.stitchgraph.protocol.block.BlockList;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExportStream {
     private static final String CONTENT_TYPE = "application/x-ndjson";
+    private static final int BLOCKS_PER_CHUNK = 2048;
 
     enum Content {
         GRAPH,
@@ -35,6 +39,8 @@ final class ExportStream {
 
     /** The edges or the nodes so far. */
     private long itemCount;
+
+    private long blockCount;
 
     private long outputMillis;
 
@@ -88,11 +94,50 @@ final class ExportStream {
                         json.writeRaw(' '); // A long scan that finds nothing must not look like a stall.
                     }
                     GraphJson.writeExportLines(json, chunk);
-                    if (next == null) {
-                        writeLastLine(json);
-                    }
                 },
                 lines -> exchange.writeStream(lines, () -> fetchChunk(next)));
+    }
+
+    /** A block belongs to no shard, so the first shard's export has them all. */
+    private void fetchBlocks() {
+        if (content != Content.GRAPH || (shardId != null && shardId != 0)) {
+            sendBlocks(List.of(), 0);
+            return;
+        }
+        exchange.<BlockList>callService(
+                callback -> service.getOperations().readBlocks(version, timeoutMillis, callback),
+                blocks -> exchange.compute(
+                        blocks.getVersion() > version,
+                        () -> blocks.rewindTo(version).getGroups(),
+                        groups -> sendBlocks(groups, 0)));
+    }
+
+    /** Sends the hashes of groups from startIndex in the first one, and then the last line. */
+    private void sendBlocks(List<BlockGroup> groups, int startIndex) {
+        if (groups.isEmpty()) {
+            exchange.serializeJson(1, this::writeLastLine, line -> exchange.writeStream(line, exchange::endStream));
+            return;
+        }
+        BlockGroup group = groups.getFirst();
+        int endIndex = Math.min(group.getCount(), startIndex + BLOCKS_PER_CHUNK);
+        blockCount += endIndex - startIndex;
+        boolean isGroupSent = endIndex == group.getCount();
+        exchange.serializeJson(
+                endIndex - startIndex,
+                json -> {
+                    for (int index = startIndex; index < endIndex; index++) {
+                        json.writeStartObject();
+                        json.writeStringField("block", group.getHash(index).toString());
+                        json.writeStringField("secret", group.getSecret().toString());
+                        json.writeNumberField("version", version);
+                        json.writeEndObject();
+                        json.writeRaw('\n');
+                    }
+                },
+                lines -> exchange.writeStream(
+                        lines,
+                        () -> sendBlocks(
+                                groups.subList(isGroupSent ? 1 : 0, groups.size()), isGroupSent ? 0 : endIndex)));
     }
 
     private void writeLastLine(JsonGenerator json) throws IOException {
@@ -100,6 +145,9 @@ final class ExportStream {
         json.writeBooleanField("end", true);
         json.writeNumberField("version", version);
         json.writeNumberField(content == Content.COMPONENTS ? "nodeCount" : "edgeCount", itemCount);
+        if (blockCount > 0) {
+            json.writeNumberField("blockCount", blockCount);
+        }
         json.writeStringField("clusterId", cluster.clusterId());
         if (shardId != null) {
             json.writeNumberField("shard", shardId);
@@ -111,7 +159,7 @@ final class ExportStream {
 
     private void fetchChunk(ExportChunk.@Nullable Position position) {
         if (position == null) {
-            exchange.endStream();
+            fetchBlocks();
         } else {
             exchange.callService(
                     callback -> service.continueExport(position, timeoutMillis, callback), this::sendChunk);

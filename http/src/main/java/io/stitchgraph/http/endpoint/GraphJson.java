@@ -54,12 +54,11 @@ final class GraphJson {
     static void writeBanWriteFields(JsonGenerator json, GraphRequests.BanWrite write, BanResult result)
             throws IOException {
         json.writeNumberField("version", result.version());
-        if (write.basedOnVersion().isPresent()) {
-            json.writeArrayFieldStart("skippedNodes");
-            for (byte[] key : result.skippedKeys()) {
-                json.writeUTF8String(key, 0, key.length);
-            }
-            json.writeEndArray();
+        if (write.basedOnVersion().isPresent() || !result.skippedKeys().isEmpty()) {
+            writeKeysField(json, "skippedNodes", result.skippedKeys());
+        }
+        if (!result.blockedKeys().isEmpty()) {
+            writeKeysField(json, "blockedNodes", result.blockedKeys());
         }
     }
 
@@ -105,9 +104,9 @@ final class GraphJson {
         if (write.checkKeys() != null) {
             writeComponentsField(json, result, check.nearestBans());
         }
-        if (write.skippedIndexes() != null) {
+        if (write.skippedIndexes() != null || !result.skippedEdges().isEmpty()) {
             json.writeArrayFieldStart("skippedEdges");
-            for (int index : write.skippedIndexes()) {
+            for (int index : write.listSkippedIndexes(result.skippedEdges())) {
                 json.writeNumber(index);
             }
             json.writeEndArray();

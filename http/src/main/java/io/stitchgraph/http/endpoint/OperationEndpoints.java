@@ -7,6 +7,8 @@ import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.LoadRequests;
 import io.stitchgraph.http.request.Query;
+import io.stitchgraph.http.request.RemovalRequests;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.Callback;
@@ -27,9 +29,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/** The calls about bulk loads, audits and other operations. Each method runs on the exchange's HTTP thread. */
+/** The calls about bulk loads, removals, blocks and audits. Each method runs on the exchange's HTTP thread. */
 public record OperationEndpoints(OperationService service, KeyValidator validator) {
     void startLoad(Query query, Exchange exchange) {
         exchange.parseBody(
@@ -50,10 +53,14 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
         }
         Consumer<LoadBatch> stage = batch -> {
             long edgeCount = batch.getVolume().getEdgeCount(); // The response must not keep batch on the heap.
+            AtomicInteger skippedCount = batch.getSkippedCount();
             exchange.<LoadReceipts>callService(
                     callback -> service.stageEdges(operationId, batch, query.getTimeoutMillis(), callback),
                     receipts -> exchange.respondWithFields(1 + receipts.counts().size(), json -> {
                         json.writeNumberField("edgeCount", edgeCount);
+                        if (skippedCount.get() > 0) {
+                            json.writeNumberField("skippedEdgeCount", skippedCount.get());
+                        }
                         writeReceipts(json, receipts);
                     }));
         };
@@ -98,6 +105,33 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
         }
     }
 
+    void startRemoval(Query query, Exchange exchange) {
+        exchange.parseBody(
+                RemovalRequests::parseRemoval,
+                removal -> callForAcceptance(
+                        exchange,
+                        callback -> service.startRemoval(
+                                removal.requestId(), removal.content(), query.getTimeoutMillis(), callback)));
+    }
+
+    void unblockNodes(Query query, Exchange exchange) {
+        exchange.parseBody(
+                RemovalRequests::parseUnblock,
+                unblock -> callForAcceptance(
+                        exchange,
+                        callback -> service.unblockNodes(
+                                unblock.requestId(), unblock.content(), query.getTimeoutMillis(), callback)));
+    }
+
+    void addBlocks(Query query, Exchange exchange) {
+        exchange.parseBody(
+                RemovalRequests::parseBlocks,
+                blocks -> callForAcceptance(
+                        exchange,
+                        callback -> service.addBlocks(
+                                blocks.requestId(), blocks.content(), query.getTimeoutMillis(), callback)));
+    }
+
     void getOperation(Query query, Exchange exchange) {
         String operationId = query.getPath().substring(Route.OPERATION.path.length());
         callForStatus(
@@ -123,23 +157,36 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
     void cancelOperation(Query query, Exchange exchange) {
         exchange.parseBody(LoadRequests::parseCancel, cancel -> {
             String reason = cancel.reason() == null ? "cancelled" : "cancelled: " + cancel.reason();
-            callForStatus(
-                    exchange,
-                    cancel.operationId(),
-                    callback ->
-                            service.cancelOperation(cancel.operationId(), reason, query.getTimeoutMillis(), callback));
+            exchange.<Optional<OperationStatus>>callService(
+                    callback -> service.getOperation(cancel.operationId(), query.getTimeoutMillis(), callback),
+                    found -> {
+                        OperationKind kind = requireOperation(cancel.operationId(), found)
+                                .record()
+                                .getKind();
+                        if (kind != OperationKind.LOAD && kind != OperationKind.AUDIT) {
+                            exchange.requireRole(Role.ADMIN);
+                        }
+                        callForStatus(
+                                exchange,
+                                cancel.operationId(),
+                                callback -> service.cancelOperation(
+                                        cancel.operationId(), reason, exchange.getRemainingMillis(), callback));
+                    });
         });
+    }
+
+    private static void callForAcceptance(Exchange exchange, Consumer<Callback<OperationStatus>> call) {
+        exchange.callService(call, status -> exchange.respondAccepted(json -> writeStatusFields(json, status)));
+    }
+
+    private static OperationStatus requireOperation(String operationId, Optional<OperationStatus> status) {
+        return status.orElseThrow(() -> new ApiException(
+                ApiError.NOT_FOUND, "no operation has the id " + ApiException.abbreviateText(operationId)));
     }
 
     private static void callForStatus(
             Exchange exchange, String operationId, Consumer<Callback<Optional<OperationStatus>>> call) {
-        exchange.callService(
-                call,
-                status -> respondWithStatus(
-                        exchange,
-                        status.orElseThrow(() -> new ApiException(
-                                ApiError.NOT_FOUND,
-                                "no operation has the id " + ApiException.abbreviateText(operationId)))));
+        exchange.callService(call, status -> respondWithStatus(exchange, requireOperation(operationId, status)));
     }
 
     private static void respondWithStatus(Exchange exchange, OperationStatus status) {

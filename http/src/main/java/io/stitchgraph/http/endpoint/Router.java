@@ -40,12 +40,15 @@ public record Router(
             case START_LOAD -> operations.startLoad(query, exchange);
             case LOAD_EDGES -> operations.stageEdges(query, exchange);
             case FINISH_LOAD_PART -> operations.finishPart(query, exchange);
+            case REMOVALS -> operations.startRemoval(query, exchange);
+            case UNBLOCKS -> operations.unblockNodes(query, exchange);
             case START_AUDIT -> operations.startAudit(query, exchange);
             case OPERATIONS -> operations.listOperations(query, exchange);
             case OPERATION -> operations.getOperation(query, exchange);
             case CANCEL_OPERATION -> operations.cancelOperation(query, exchange);
             case BEGIN_RESTORE -> restore.beginRestore(query, exchange);
             case READ_RESTORE_BANS -> restore.readBans(query, exchange);
+            case ADD_RESTORE_BLOCKS -> operations.addBlocks(query, exchange);
             case FINISH_RESTORE_FILES -> restore.finishFiles(query, exchange);
             case END_RESTORE -> restore.endRestore(query, exchange);
             case ADD_SERVER -> operator.addServer(query, exchange);

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.request.ApiException;
+import io.stitchgraph.http.request.EdgeItems;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.SearchRequests;
@@ -141,26 +142,31 @@ final class ProtobufRequest {
             List<Edge> edges = new ArrayList<>();
             List<byte[]> checkKeys = new ArrayList<>();
             boolean skipPlaceholders = false;
+            boolean skipInvalid = false;
+            var items = new EdgeItems();
             NearestBanQuery nearestBan = null;
             for (int field = nextField(); field != 0; field = nextField()) {
                 switch (field) {
                     case WriteEdges.EDGES_FIELD_NUMBER -> {
                         checkCount("edges", edges.size() + 1, 1, GraphRequests.MAX_ITEM_COUNT);
-                        edges.add(readEdge(edges.size()));
+                        edges.add(readEdge(edges.size(), items));
                     }
                     case WriteEdges.CHECK_FIELD_NUMBER -> addKey("check", checkKeys, 0, GraphRequests.MAX_CHECK_COUNT);
                     case WriteEdges.SKIP_PLACEHOLDERS_FIELD_NUMBER ->
                         skipPlaceholders = readVarint("skip_placeholders") != 0;
+                    case WriteEdges.SKIP_INVALID_FIELD_NUMBER -> skipInvalid = readVarint("skip_invalid") != 0;
                     case WriteEdges.NEAREST_BAN_FIELD_NUMBER -> nearestBan = readNearestBanQuery();
                     default -> throw createUnknownFieldRefusal("write_edges");
                 }
             }
             checkCount("edges", edges.size(), 1, GraphRequests.MAX_ITEM_COUNT);
-            return requests.createEdgeWrite(edges, checkKeys, skipPlaceholders).withNearestBan(nearestBan);
+            return requests.createEdgeWrite(
+                            edges, items, checkKeys, EdgeItems.Skip.select(skipPlaceholders, skipInvalid))
+                    .withNearestBan(nearestBan);
         });
     }
 
-    private Edge readEdge(int index) throws IOException {
+    private Edge readEdge(int index, EdgeItems items) throws IOException {
         int outerFields = seenFields;
         int outerLimit = enterMessage("edges");
         byte[] source = NO_BYTES;
@@ -176,12 +182,20 @@ final class ProtobufRequest {
         }
         input.popLimit(outerLimit);
         seenFields = outerFields;
-        return new Edge(
-                source.length == 0 ? source : checkText(source, KeyValidator.MAX_KEY_BYTES, "edges", index, ".source"),
-                target.length == 0 ? target : checkText(target, KeyValidator.MAX_KEY_BYTES, "edges", index, ".target"),
-                type.length == 0
-                        ? GraphRequests.DEFAULT_TYPE
-                        : checkText(type, KeyValidator.MAX_TYPE_BYTES, "edges", index, ".type"));
+        try {
+            return new Edge(
+                    source.length == 0
+                            ? source
+                            : checkText(source, KeyValidator.MAX_KEY_BYTES, "edges", index, ".source"),
+                    target.length == 0
+                            ? target
+                            : checkText(target, KeyValidator.MAX_KEY_BYTES, "edges", index, ".target"),
+                    type.length == 0
+                            ? GraphRequests.DEFAULT_TYPE
+                            : checkText(type, KeyValidator.MAX_TYPE_BYTES, "edges", index, ".type"));
+        } catch (ApiException refusal) {
+            return new Edge(items.deferRefusal(refusal), NO_BYTES, NO_BYTES);
+        }
     }
 
     GraphRequests.BanWrite readBanWrite() {

@@ -40,8 +40,8 @@ final class ProtobufResponses {
                             : node.setNearestBan(
                                     convertNearestBan(check.nearestBans().get(index))));
         }
-        if (write.skippedIndexes() != null) {
-            written.addAllSkippedEdges(write.skippedIndexes());
+        if (write.skippedIndexes() != null || !result.skippedEdges().isEmpty()) {
+            written.addAllSkippedEdges(write.listSkippedIndexes(result.skippedEdges()));
         }
         return encodeResponse(id, Response.newBuilder().setEdgesWritten(written));
     }
@@ -49,6 +49,7 @@ final class ProtobufResponses {
     static ByteBuf encodeBanWrite(long id, BanResult result) {
         var written = BansWritten.newBuilder().setVersion(result.version());
         result.skippedKeys().forEach(key -> written.addSkippedNodes(UnsafeByteOperations.unsafeWrap(key)));
+        result.blockedKeys().forEach(key -> written.addBlockedNodes(UnsafeByteOperations.unsafeWrap(key)));
         return encodeResponse(id, Response.newBuilder().setBansWritten(written));
     }
 

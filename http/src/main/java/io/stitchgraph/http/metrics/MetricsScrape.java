@@ -57,6 +57,11 @@ public final class MetricsScrape {
         addStepMetrics(status.stepDurations());
         addGauge(PREFIX + "http.connections", connectionCount);
         addGauge(PREFIX + "http.in.flight.bytes", reservedBytes);
+        CheckOutcomes checks = statistics.checkOutcomes;
+        addCounter(PREFIX + "answered.checks", checks.answeredCount.sum());
+        addCounter(PREFIX + "flagged.checks", checks.flaggedCount.sum());
+        addCounter(PREFIX + "searched.checks", checks.searchedCount.sum());
+        addCounter(PREFIX + "near.ban.checks", checks.nearBanCount.sum());
         addStatusMetrics(status);
         AccessState.CertificateExpiry expiry = access.getCertificateExpiry();
         if (expiry != null) {

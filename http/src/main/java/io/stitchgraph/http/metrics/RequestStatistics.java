@@ -17,6 +17,7 @@ public final class RequestStatistics {
     private static final int ERROR_COUNT = ApiError.values().length;
 
     public final SlowRequestLog slowRequestLog = new SlowRequestLog();
+    public final CheckOutcomes checkOutcomes = new CheckOutcomes();
 
     private final DurationHistogram[] durations = new DurationHistogram[ROUTE_COUNT];
     private final AtomicLongArray errorCounts = new AtomicLongArray((ROUTE_COUNT + 1) * ERROR_COUNT);

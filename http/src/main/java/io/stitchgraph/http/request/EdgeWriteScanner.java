@@ -33,6 +33,7 @@ final class EdgeWriteScanner {
     private static final FieldName TYPE = FieldName.create("type");
 
     private static final byte[] SKIP_PLACEHOLDERS = "\"skipPlaceholders\"".getBytes(UTF_8);
+    private static final byte[] SKIP_INVALID = "\"skipInvalid\"".getBytes(UTF_8);
     private static final byte[] TRUE = "true".getBytes(UTF_8);
 
     /** A name of at most six characters with its quotes, as the masked bits of one word. */
@@ -47,6 +48,7 @@ final class EdgeWriteScanner {
     private final byte[] body;
     private final KeyValidator validator;
     private int position;
+    private boolean hasPlaceholderType;
     private byte[] previousType = GraphRequests.DEFAULT_TYPE;
 
     private EdgeWriteScanner(byte[] body, KeyValidator validator) {
@@ -72,7 +74,7 @@ final class EdgeWriteScanner {
             } else if (checkKeys == null && scanFieldName(CHECK)) {
                 value = checkKeys = scanArray(GraphRequests.MAX_CHECK_COUNT, this::scanKey);
             } else if (skippedIndexes == null
-                    && scanLiteral(SKIP_PLACEHOLDERS)
+                    && (scanLiteral(SKIP_PLACEHOLDERS) || scanLiteral(SKIP_INVALID))
                     && scanSymbol(':')
                     && scanLiteral(TRUE)) {
                 value = skippedIndexes = List.of(); // scanKey stops at a placeholder.
@@ -81,7 +83,7 @@ final class EdgeWriteScanner {
                 return null;
             }
         } while (scanSymbol(','));
-        if (edges == null || edges.isEmpty() || !scanSymbol('}')) {
+        if (edges == null || edges.isEmpty() || (skippedIndexes != null && hasPlaceholderType) || !scanSymbol('}')) {
             return null;
         }
         skipWhitespace();
@@ -146,6 +148,7 @@ final class EdgeWriteScanner {
         }
         if (!Arrays.equals(previousType, 0, previousType.length, body, start, position - 1)) {
             previousType = Arrays.copyOfRange(body, start, position - 1);
+            hasPlaceholderType |= validator.findAsciiIdError(previousType) != null;
         }
         return previousType;
     }

@@ -8,8 +8,12 @@ import io.stitchgraph.protocol.api.NearestBanQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the bodies of the graph calls. Thread-safe. */
@@ -23,7 +27,7 @@ public final class GraphRequests {
      *
      * @param edges the edges to store, which are none if all were skipped
      * @param checkKeys null if the request has no check
-     * @param skippedIndexes null without skipPlaceholders
+     * @param skippedIndexes null without skipPlaceholders and skipInvalid
      * @param nearestBan null if the check does not search
      */
     public record EdgeWrite(
@@ -42,6 +46,20 @@ public final class GraphRequests {
             }
             SearchRequests.requireCheckKeys(checkKeys);
             return new EdgeWrite(edges, checkKeys, skippedIndexes, query);
+        }
+
+        /** Returns the request's indexes of all edges that are not stored. blockedIndexes are ascending indexes of edges. */
+        public List<Integer> listSkippedIndexes(List<Integer> blockedIndexes) {
+            List<Integer> invalidIndexes = Objects.requireNonNullElse(skippedIndexes, List.of());
+            if (blockedIndexes.isEmpty()) {
+                return invalidIndexes;
+            }
+            Set<Integer> skipped = new TreeSet<>(invalidIndexes);
+            int[] requestIndexes = IntStream.range(0, edges.size() + skipped.size())
+                    .filter(index -> !skipped.contains(index))
+                    .toArray();
+            blockedIndexes.forEach(index -> skipped.add(requestIndexes[index]));
+            return List.copyOf(skipped);
         }
     }
 
@@ -68,50 +86,63 @@ public final class GraphRequests {
         List<Edge> edges = null;
         List<byte[]> checkKeys = null;
         Boolean skipPlaceholders = null;
+        Boolean skipInvalid = null;
+        var items = new EdgeItems();
         NearestBanQuery nearestBan = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
-                case "edges" -> edges = reader.requireFirst(edges).readArray(1, MAX_ITEM_COUNT, this::parseEdge);
+                case "edges" -> edges = items.readEdges(reader.requireFirst(edges));
                 case "check" ->
                     checkKeys = reader.requireFirst(checkKeys).readArray(0, MAX_CHECK_COUNT, JsonReader::readKey);
                 case "nearestBan" -> nearestBan = SearchRequests.parseNearestBanQuery(reader.requireFirst(nearestBan));
+                case "skipInvalid" ->
+                    skipInvalid = reader.requireFirst(skipInvalid).readBoolean();
                 case "skipPlaceholders" ->
                     skipPlaceholders = reader.requireFirst(skipPlaceholders).readBoolean();
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
-        return createEdgeWrite(reader.requireField("edges", edges), checkKeys, Boolean.TRUE.equals(skipPlaceholders))
+        return createEdgeWrite(
+                        reader.requireField("edges", edges),
+                        items,
+                        checkKeys,
+                        EdgeItems.Skip.select(Boolean.TRUE.equals(skipPlaceholders), Boolean.TRUE.equals(skipInvalid)))
                 .withNearestBan(nearestBan);
     }
 
-    /** Applies the rules for placeholders to keys that are otherwise valid, or empty in an edge. */
-    public EdgeWrite createEdgeWrite(List<Edge> edges, @Nullable List<byte[]> checkKeys, boolean skipPlaceholders) {
-        List<Integer> skippedIndexes = skipPlaceholders ? new ArrayList<>() : null;
-        List<Edge> validEdges = filterEdges(edges, skippedIndexes);
-        if (checkKeys != null) {
-            refusePlaceholders("check", checkKeys);
-        }
-        return new EdgeWrite(validEdges, checkKeys, skippedIndexes);
+    /** Returns the edges of an array, or refuses the first that a write would. */
+    List<Edge> readValidEdges(JsonReader reader) throws IOException {
+        var items = new EdgeItems();
+        return createEdgeWrite(items.readEdges(reader), items, null, EdgeItems.Skip.NONE)
+                .edges();
     }
 
-    /** Adds the index of each edge with a placeholder to skippedIndexes, or refuses that edge if the list is null. */
-    private List<Edge> filterEdges(List<Edge> edges, @Nullable List<Integer> skippedIndexes) {
+    /** Applies the rules for placeholders to edges, whose keys and types are valid or empty. items has parsed them. */
+    public EdgeWrite createEdgeWrite(
+            List<Edge> edges, EdgeItems items, @Nullable List<byte[]> checkKeys, EdgeItems.Skip skip) {
+        items.checkRefusals(skip);
+        List<Integer> skippedIndexes = new ArrayList<>();
         List<Edge> validEdges = new ArrayList<>(edges.size());
         for (int index = 0; index < edges.size(); index++) {
             Edge edge = edges.get(index);
             String sourceError = findEdgeKeyError(edge.source());
             String targetError = findEdgeKeyError(edge.target());
-            if (sourceError == null && targetError == null) {
+            if (sourceError == null
+                    && targetError == null
+                    && (skip != EdgeItems.Skip.INVALID || findEdgeKeyError(edge.type()) == null)) {
                 validEdges.add(edge);
-            } else if (skippedIndexes != null) {
+            } else if (skip != EdgeItems.Skip.NONE) {
                 skippedIndexes.add(index);
             } else {
                 throw ApiException.createInvalidArgument("edges[" + index + "]."
                         + (sourceError != null ? "source " + sourceError : "target " + targetError));
             }
         }
-        return validEdges;
+        if (checkKeys != null) {
+            refusePlaceholders("check", checkKeys);
+        }
+        return new EdgeWrite(validEdges, checkKeys, skip == EdgeItems.Skip.NONE ? null : skippedIndexes);
     }
 
     /** An empty key has a blank id, and is refused even where placeholders are allowed. */
@@ -164,25 +195,6 @@ public final class GraphRequests {
             keys = reader.requireFirst(keys).readArray(0, MAX_ITEM_COUNT, JsonReader::readKey);
         }
         return reader.requireField("nodes", keys);
-    }
-
-    private Edge parseEdge(JsonReader reader) throws IOException {
-        byte[] source = null;
-        byte[] target = null;
-        byte[] type = null;
-        reader.startObject();
-        for (String name = reader.nextField(); name != null; name = reader.nextField()) {
-            switch (name) {
-                case "source" -> source = reader.requireFirst(source).readKeyOrEmpty();
-                case "target" -> target = reader.requireFirst(target).readKeyOrEmpty();
-                case "type" -> type = reader.requireFirst(type).readEdgeType();
-                default -> throw reader.createUnknownFieldRefusal();
-            }
-        }
-        return new Edge(
-                reader.requireField("source", source),
-                reader.requireField("target", target),
-                type == null ? DEFAULT_TYPE : type);
     }
 
     public Optional<EdgeWrite> scanEdgeWrite(byte[] body) {

@@ -20,9 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonReader {
     private static final int MAX_TOKEN_LENGTH = 4096;
+
+    /** Far beyond any valid string, because skipInvalid must get past whatever a customer has entered. */
+    private static final int MAX_STRING_LENGTH = 1_000_000;
+
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxStringLength(MAX_TOKEN_LENGTH)
+                    .maxStringLength(MAX_STRING_LENGTH)
                     .maxNameLength(MAX_TOKEN_LENGTH)
                     .build())
             .build();
@@ -89,10 +93,19 @@ public final class JsonReader {
     /** Returns value, or refuses the object that has just ended for lacking the field name. */
     public <T> T requireField(String name, @Nullable T value) {
         if (value == null) {
-            String objectPath = formatPath(parser.getParsingContext());
-            throw ApiException.createInvalidArgument(appendName(objectPath, name) + " is required");
+            throw createMissingFieldRefusal(name);
         }
         return value;
+    }
+
+    /** Refuses the object that has just ended for lacking the field name. */
+    ApiException createMissingFieldRefusal(String name) {
+        return ApiException.createInvalidArgument(
+                appendName(formatPath(parser.getParsingContext()), name) + " is required");
+    }
+
+    void skipValue() throws IOException {
+        parser.skipChildren();
     }
 
     public <T> List<T> readArray(int minCount, int maxCount, Parser<T> elementParser) throws IOException {

@@ -194,7 +194,7 @@ public final class LoadRequests {
         return ApiException.createInvalidArgument("edges[" + index + "]." + field + " " + reason);
     }
 
-    private static String readName(JsonReader reader) throws IOException {
+    static String readName(JsonReader reader) throws IOException {
         String name = new String(reader.readText(MAX_NAME_CHARACTERS * MAX_BYTES_PER_CHARACTER), UTF_8);
         if (name.codePointCount(0, name.length()) > MAX_NAME_CHARACTERS) {
             throw reader.createRefusal("must have at most " + MAX_NAME_CHARACTERS + " characters");

@@ -18,6 +18,7 @@ import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.RequestBody;
 import io.stitchgraph.http.request.RequestHead;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -228,6 +229,19 @@ public final class Exchange extends ApiCall {
     /** Responds with a 200 whose body is one object with the given fields. */
     public void respondWithFields(int itemCount, JsonWriter.Content fields) {
         serializeJson(itemCount, JsonWriter.wrapInObject(fields), this::sendResult);
+    }
+
+    /** Responds with a 202 whose body is one small object with the given fields. */
+    public void respondAccepted(JsonWriter.Content fields) {
+        serializeJson(1, JsonWriter.wrapInObject(fields), json -> {
+            reserveResponse(json, 0);
+            respond(HttpResponseStatus.ACCEPTED, ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON), json);
+        });
+    }
+
+    /** Throws a 403 unless the token of this request, which must have a body, has role. */
+    public void requireRole(Role role) {
+        requireNonNull(session).checkRole(role);
     }
 
     @Override

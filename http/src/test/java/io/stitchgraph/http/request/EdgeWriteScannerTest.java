@@ -19,6 +19,7 @@ class EdgeWriteScannerTest {
                     "{'edges':[{'source':'account:12345678','target':'card:9','type':'paid_with'}],'check':['nulls','a:nan0']}",
                     " {\n\t'check' : [ ] ,\r\n 'edges' : [ { 'type' : 't' , 'target' : 'a: b' , 'source' : ':x' } ] } ",
                     "{'edges':[{'source':'a','target':'b'},{'source':'c:NaM','target':'d:1'}]}",
+                    "{'edges':[{'source':'a','target':'b','type':'NaM'}],'skipInvalid':true}",
                     "{'skipPlaceholders' : true,'edges':[{'source':'d:Nonf','target':'d:(nil]'}]}")
             .map(body -> body.replace('\'', '"'))
             .toList();

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.ExportOrigin;
+import io.stitchgraph.core.block.BlockHash;
 import io.stitchgraph.importer.column.ColumnNames;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.column.TableSample;
@@ -36,12 +37,14 @@ public final class JsonLinesParser {
 
     private static final Pattern COMMENT_AND_OBJECT = Pattern.compile("[#/ ]++[^{]*[^{\\s]\\{\\s*\".*}\\s*");
     private static final Pattern VERBATIM_EXPORT_LINE = Pattern.compile(
-            ("(?s)\\{(\"source\":TEXT,\"target\":TEXT,\"type\":TEXT|\"node\":TEXT(,\"banned\":(true|false))?),"
+            ("(?s)\\{(\"source\":TEXT,\"target\":TEXT,\"type\":TEXT|\"node\":TEXT(,\"banned\":(true|false))?"
+                            + "|\"block\":TEXT,\"secret\":TEXT),"
                             + "\"version\":[0-9]+(,\"bare\":true)?}|\\{\"end\":true,\"version\":.*")
                     .replace("TEXT", "\"(?:[^\"\\\\]++|\\\\.)*+\""));
     private static final int EXPORT_EDGE_FIELD_COUNT = 4;
     private static final int EXPORT_BAN_FIELD_COUNT = 3;
     private static final int EXPORT_NODE_FIELD_COUNT = 2;
+    private static final int EXPORT_BLOCK_FIELD_COUNT = 3;
     private static final String SHARD_NUMBER_PATTERN = "[0-9]{1,4}";
 
     /** Precedes each edge, and throws to stop the input. */
@@ -60,6 +63,9 @@ public final class JsonLinesParser {
         END,
         EDGE_COUNT,
         BAN_CHANGE_COUNT,
+        BLOCK,
+        SECRET,
+        BLOCK_COUNT,
         CLUSTER_ID,
         SHARD,
         SHARD_COUNT
@@ -78,6 +84,7 @@ public final class JsonLinesParser {
     private long lineNumber;
     private long exportEdgeCount;
     private long exportBanChangeCount;
+    private long exportBlockCount;
     private boolean isInsideExport;
 
     /** @param isExportInput see {@link InputText#isExport} */
@@ -108,6 +115,7 @@ public final class JsonLinesParser {
                 Field.SHARD,
                 "shardcount",
                 Field.SHARD_COUNT));
+        fieldsByName.putAll(Map.of("block", Field.BLOCK, "secret", Field.SECRET, "blockcount", Field.BLOCK_COUNT));
         fieldsByName.put(getName(Field.TYPE).toLowerCase(Locale.ROOT), Field.TYPE);
         fieldsByName.put(getName(Field.SOURCE).toLowerCase(Locale.ROOT), Field.SOURCE);
         fieldsByName.put(getName(Field.TARGET).toLowerCase(Locale.ROOT), Field.TARGET);
@@ -140,6 +148,7 @@ public final class JsonLinesParser {
         return (hasField(sample, Objects.requireNonNullElse(options.sourceColumn, "source"))
                         && hasField(sample, Objects.requireNonNullElse(options.targetColumn, "target")))
                 || hasField(sample, "node")
+                || (hasField(sample, "block") && hasField(sample, "secret"))
                 || (hasField(sample, "end") && hasField(sample, "edgeCount"));
     }
 
@@ -242,8 +251,12 @@ public final class JsonLinesParser {
             submitLastLine();
             exportEdgeCount = 0;
             exportBanChangeCount = 0;
+            exportBlockCount = 0;
             isInsideExport = false;
             return null;
+        }
+        if (isBlock()) {
+            return submitBlock();
         }
         return tokens.containsKey(Field.NODE) ? submitBanChange() : submitEdge(line, edgeCheck);
     }
@@ -348,7 +361,7 @@ public final class JsonLinesParser {
     private boolean isExportLine() {
         return tokens.containsKey(Field.SOURCE)
                 ? isExportEdge()
-                : isExportBanChange() || isBareNode() || tokens.get(Field.END) == JsonToken.VALUE_TRUE;
+                : isExportBanChange() || isBareNode() || isBlock() || tokens.get(Field.END) == JsonToken.VALUE_TRUE;
     }
 
     private boolean isExportEdge() {
@@ -357,6 +370,25 @@ public final class JsonLinesParser {
 
     private boolean isExportBanChange() {
         return fieldCount == EXPORT_BAN_FIELD_COUNT && tokens.containsKey(Field.BANNED) && hasVersion();
+    }
+
+    private boolean isBlock() {
+        return fieldCount == EXPORT_BLOCK_FIELD_COUNT
+                && tokens.containsKey(Field.BLOCK)
+                && tokens.containsKey(Field.SECRET)
+                && hasVersion();
+    }
+
+    private @Nullable String submitBlock() throws IOException {
+        enterExport();
+        exportBlockCount++;
+        BlockHash hash = BlockHash.parse(texts.getOrDefault(Field.BLOCK, ""));
+        BlockHash secret = BlockHash.parse(texts.getOrDefault(Field.SECRET, ""));
+        if (hash == null || secret == null) {
+            return "a block needs 32 hexadecimal digits in 'block' and in 'secret'";
+        }
+        sink.acceptBlock(secret, hash);
+        return null;
     }
 
     private boolean isBareNode() {
@@ -387,6 +419,9 @@ public final class JsonLinesParser {
                 && !Long.toString(exportBanChangeCount).equals(texts.get(Field.BAN_CHANGE_COUNT))) {
             reportIncompleteExport("it has " + exportBanChangeCount + " ban changes, but banChangeCount="
                     + texts.get(Field.BAN_CHANGE_COUNT));
+        } else if (!Long.toString(exportBlockCount).equals(texts.getOrDefault(Field.BLOCK_COUNT, "0"))) {
+            reportIncompleteExport("it has " + exportBlockCount + " blocks, but blockCount="
+                    + texts.getOrDefault(Field.BLOCK_COUNT, "0"));
         } else if (!hasVersion()
                 || (shard != null && (clusterId == null || !shard.matches(SHARD_NUMBER_PATTERN)))
                 || (clusterId != null && !shardCount.matches(SHARD_NUMBER_PATTERN))) {

@@ -3,6 +3,7 @@ package io.stitchgraph.importer.record;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ExportOrigin;
+import io.stitchgraph.core.block.BlockHash;
 import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.file.InputException;
@@ -10,8 +11,12 @@ import io.stitchgraph.importer.file.InputFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +46,7 @@ public final class RecordSink {
     private final BanOrder banOrder;
     private final List<String> bareNodes = new ArrayList<>();
     private final ExportSet exports = new ExportSet();
+    private final Map<BlockHash, Set<BlockHash>> blocksBySecret = new LinkedHashMap<>();
     private final PrintWriter errorWriter;
     private final long maxBadRowCount;
     private final AtomicLong badRowCount;
@@ -80,6 +86,7 @@ public final class RecordSink {
         bans.addAll(sibling.bans);
         exports.addAll(sibling.exports);
         bareNodes.addAll(sibling.bareNodes);
+        sibling.blocksBySecret.forEach((secret, hashes) -> getBlocks(secret).addAll(hashes));
         edgeCount += sibling.edgeCount;
         missingCellCount += sibling.missingCellCount;
     }
@@ -143,6 +150,11 @@ public final class RecordSink {
         }
     }
 
+    public void acceptBlock(BlockHash secret, BlockHash hash) throws IOException {
+        edgeConsumer.beginNodeRecord();
+        getBlocks(secret).add(hash);
+    }
+
     /** Precedes the first line of an export. */
     public void beginExport() throws IOException {
         exports.beginFile();
@@ -190,6 +202,15 @@ public final class RecordSink {
 
     public List<String> getBareNodes() {
         return bareNodes;
+    }
+
+    /** Returns the hashes of the exports' blocks, by their secret. */
+    public Map<BlockHash, Set<BlockHash>> getBlocks() {
+        return blocksBySecret;
+    }
+
+    private Set<BlockHash> getBlocks(BlockHash secret) {
+        return blocksBySecret.computeIfAbsent(secret, _ -> new LinkedHashSet<>());
     }
 
     public ExportSet getExports() {

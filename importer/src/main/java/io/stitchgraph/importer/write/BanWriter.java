@@ -22,6 +22,7 @@ final class BanWriter {
     private final StitchgraphClient exportClient;
     private final LongConsumer versionListener;
     private final Set<String> skippedNodes = new LinkedHashSet<>();
+    private final Set<String> blockedNodes = new LinkedHashSet<>();
 
     BanWriter(StitchgraphClient listClient, StitchgraphClient exportClient, LongConsumer versionListener) {
         this.versionListener = versionListener;
@@ -58,7 +59,7 @@ final class BanWriter {
         for (List<String> batch : splitIntoBatches(bans.selectNodes(state -> state.isFromExport() && state.banned()))) {
             long basedOnVersion = conflicts.version();
             for (List<String> nodes = batch; !nodes.isEmpty(); ) {
-                BanResult result = exportClient.changeBans(nodes, true, basedOnVersion);
+                BanResult result = changeBans(exportClient, nodes, true, basedOnVersion);
                 versionListener.accept(result.version());
                 // These nodes were unbanned after the comparison.
                 nodes = result.skippedNodes();
@@ -78,12 +79,12 @@ final class BanWriter {
         for (List<String> batch : splitIntoBatches(nodes)) {
             BanResult result;
             try {
-                result = listClient.changeBans(batch, banned, basedOnVersion);
+                result = changeBans(listClient, batch, banned, basedOnVersion);
             } catch (StitchgraphException exception) {
                 if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
                     throw exception;
                 }
-                result = listClient.changeBans(batch, banned, 0);
+                result = changeBans(listClient, batch, banned, 0);
             }
             versionListener.accept(result.version());
             skippedNodes.addAll(result.skippedNodes());
@@ -98,5 +99,29 @@ final class BanWriter {
                 .filter(node ->
                         bannedNodes.contains(node) != bans.getState(node).banned())
                 .toList();
+    }
+
+    Set<String> getBlockedNodes() {
+        return blockedNodes;
+    }
+
+    /** Records the blocked nodes. The result's skippedNodes are only those with an opposite decision. */
+    private BanResult changeBans(StitchgraphClient client, List<String> nodes, boolean banned, long basedOnVersion) {
+        try {
+            BanResult result = client.changeBans(nodes, banned, basedOnVersion);
+            blockedNodes.addAll(result.blockedNodes());
+            return new BanResult(
+                    result.version(),
+                    result.skippedNodes().stream()
+                            .filter(node -> !blockedNodes.contains(node))
+                            .toList());
+        } catch (StitchgraphException exception) {
+            if (exception.getCode() != ErrorCode.INVALID_ARGUMENT
+                    || !String.valueOf(exception.getMessage()).contains("only blocked nodes")) {
+                throw exception;
+            }
+            blockedNodes.addAll(nodes);
+            return new BanResult(0, List.of());
+        }
     }
 }

@@ -13,6 +13,7 @@ import io.stitchgraph.importer.record.BanSet;
 import io.stitchgraph.importer.record.RecordSink;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     private EdgeWriter writer;
     private boolean isInsideExport;
     private long version;
+    private long edgeVersion;
     private @Nullable Long pinnedVersion;
     /** Null until the bans are written. */
     private @Nullable ExportConflicts conflicts;
@@ -100,7 +102,8 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     }
 
     public void flush() {
-        observeVersion(writer.flush());
+        edgeVersion = Math.max(edgeVersion, writer.flush());
+        observeVersion(edgeVersion);
     }
 
     /** Records the version of edges that were stored in another way. */
@@ -160,13 +163,15 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         pinBasedOnVersion(client.readVersion());
     }
 
-    long readVersion() {
+    public long readVersion() {
         return client.readVersion();
     }
 
-    /** Writes the bans of sink, whose exports the session has admitted. It precedes every visible edge. */
+    /** Writes the blocks and bans of sink, whose exports the session has admitted. It precedes every visible edge. */
     public ExportConflicts writeBans(RecordSink sink) {
         BanSet bans = sink.getBans();
+        session.getBlocks().printPresentNodes(errorWriter);
+        session.getBlocks().writeBlocks(client, this::observeVersion);
         conflicts = banWriter.writeExportBans(bans, errorWriter);
         writeListStates(bans.selectNodes(state -> !state.isFromExport() && state.banned()), true);
         verifyWrites();
@@ -179,7 +184,8 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         ExportConflicts foundConflicts = conflicts != null ? conflicts : writeBans(sink);
         for (List<Edge> edges : BanWriter.splitIntoBatches(sink.getExports().getPlaceholderEdges())) {
             acknowledgedVersions.verifyEarlierRanges();
-            observeVersion(requireEarlierWrites(exportClient).writeEdges(edges));
+            edgeVersion = requireEarlierWrites(exportClient).writeEdges(edges);
+            observeVersion(edgeVersion);
         }
         BanSet bans = sink.getBans();
         // A node that only a removed ban named still exists.
@@ -193,6 +199,21 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         }
         acknowledgedVersions.verifyAll(); // A proxy may have dropped the required version.
         return new Result(version, banWriter.readSkippedNodes(bans), foundConflicts, restore);
+    }
+
+    /** Returns how many edges were skipped, because they name a blocked node. */
+    public long getSkippedEdgeCount() {
+        return plainWriter.getSkippedCount() + exportWriter.getSkippedCount();
+    }
+
+    /** Returns the nodes whose bans were skipped, because they are blocked. */
+    public Set<String> getBlockedNodes() {
+        return banWriter.getBlockedNodes();
+    }
+
+    /** Returns the last version with which edges were acknowledged, or 0. */
+    public long getEdgeVersion() {
+        return edgeVersion;
     }
 
     @Override

@@ -34,6 +34,9 @@ public interface OperationService {
     /** Starts an audit of the version that mode selects, or returns the audit that has requestId. */
     void startAudit(String requestId, ReadMode mode, long timeoutMillis, Callback<OperationStatus> callback);
 
+    /** Starts a removal, or returns the one that has requestId. The result means that it is durable. */
+    void startRemoval(String requestId, RemovalRequest request, long timeoutMillis, Callback<OperationStatus> callback);
+
     /** Ends the blocks of keys, or returns the unblock that has requestId. The result is done. */
     void unblockNodes(String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback);
 

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.block;
 
+import io.stitchgraph.core.block.BlockHash;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.block;
 
+import io.stitchgraph.core.block.BlockHash;
+import io.stitchgraph.core.block.BlockHasher;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.LinkedHashMap;

@@ -2,9 +2,9 @@ package io.stitchgraph.protocol.operation;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.block.BlockHasher;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.block.BlockHasher;
 import io.stitchgraph.protocol.block.BlockList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;

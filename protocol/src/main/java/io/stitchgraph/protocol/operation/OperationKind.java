@@ -6,5 +6,6 @@ public enum OperationKind {
     AUDIT,
     UNBLOCK,
     /** Adds the blocks of an export. */
-    BLOCK
+    BLOCK,
+    REMOVAL
 }

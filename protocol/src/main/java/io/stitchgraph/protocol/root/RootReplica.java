@@ -7,10 +7,12 @@ import io.stitchgraph.platform.CheckpointRepairer;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.RestoreStep;
+import io.stitchgraph.protocol.block.BlockPage;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.WaitAnnouncer;
+import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.MessageCodec;
@@ -308,7 +310,16 @@ public final class RootReplica implements StateMachine {
 
     public void manageOperations(Caller caller, OperationRequest request) {
         RootLeader currentLeader = getLeader();
-        if (currentLeader == null) {
+        if (request instanceof OperationRequest.ReadBlocks(int entryCount, long copyVersion)
+                && state != null
+                && (currentLeader != null || recoveryCheck != null)) {
+            // Pinned exports continue during the recovery check.
+            long version = currentLeader != null ? state.getVersion() : RootRecoveryCheck.getCertainVersion(state);
+            var writer = new ByteWriter();
+            BlockPage.create(state.getBlocks().rewindTo(version), version, entryCount, copyVersion)
+                    .encode(writer);
+            caller.sendResult(0, Bytes.wrap(writer));
+        } else if (currentLeader == null) {
             caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
         } else {
             currentLeader.manageOperations(caller, request);

@@ -2,6 +2,7 @@ package io.stitchgraph.workload.verify;
 
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.BareNode;
+import io.stitchgraph.client.Block;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.ComponentsResult;
 import io.stitchgraph.client.ExportReader;
@@ -69,6 +70,7 @@ public final class Verifier {
                 maxRecordVersion = Math.max(maxRecordVersion, record.version());
                 switch (record) {
                     case VersionedEdge edge -> graph.addEdge(edge.source(), edge.target());
+                    case Block _ -> {}
                     case BareNode node -> graph.addNode(node.node());
                     case BanChange change -> {
                         if (change.banned()) {

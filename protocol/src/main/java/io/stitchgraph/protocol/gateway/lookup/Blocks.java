@@ -3,8 +3,8 @@ package io.stitchgraph.protocol.gateway.lookup;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.block.BlockHasher;
 import io.stitchgraph.protocol.api.ErrorCode;
-import io.stitchgraph.protocol.block.BlockHasher;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.block.BlockPage;
 import io.stitchgraph.protocol.cluster.CoalescingTask;

@@ -9,6 +9,7 @@ import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.block.BlockChange;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
@@ -123,6 +124,12 @@ public final class OperationCalls implements OperationService, RootCaller {
         });
         admission.startRequest(
                 ComponentReads.createRead(services, List.of(), mode, onVersion), 1, MAX_CALL_COUNT, timeoutMillis);
+    }
+
+    @Override
+    public void startRemoval(
+            String requestId, RemovalRequest request, long timeoutMillis, Callback<OperationStatus> callback) {
+        callback.handleFailure(ErrorCode.UNAVAILABLE, "this build runs no removals");
     }
 
     @Override

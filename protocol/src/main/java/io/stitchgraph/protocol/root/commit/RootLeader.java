@@ -4,15 +4,12 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.core.merge.Stitcher;
-import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.RestoreStep;
-import io.stitchgraph.protocol.block.BlockPage;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.coordinator.OperationLeader;
-import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
@@ -184,14 +181,7 @@ public final class RootLeader {
     }
 
     public void manageOperations(Caller caller, OperationRequest request) {
-        if (request instanceof OperationRequest.ReadBlocks(int entryCount, long copyVersion)) {
-            var writer = new ByteWriter();
-            BlockPage.create(state.getBlocks(), state.getVersion(), entryCount, copyVersion)
-                    .encode(writer);
-            caller.sendResult(0, Bytes.wrap(writer));
-        } else {
-            operations.handleCall(caller, request);
-        }
+        operations.handleCall(caller, request);
     }
 
     public void changeStage(Caller caller, StageRequest.ForRoot call) {

@@ -1,12 +1,12 @@
 package io.stitchgraph.protocol.root.state;
 
 import io.stitchgraph.core.GraphChanges;
+import io.stitchgraph.core.block.BlockHasher;
 import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.block.BlockChange;
-import io.stitchgraph.protocol.block.BlockHasher;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;

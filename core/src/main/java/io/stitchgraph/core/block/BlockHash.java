@@ -1,4 +1,4 @@
-package io.stitchgraph.protocol.block;
+package io.stitchgraph.core.block;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -16,11 +16,11 @@ public record BlockHash(long high, long low) implements Comparable<BlockHash> {
                 : null;
     }
 
-    static BlockHash decode(ByteReader reader) {
+    public static BlockHash decode(ByteReader reader) {
         return new BlockHash(reader.readLong(), reader.readLong());
     }
 
-    void encode(ByteWriter writer) {
+    public void encode(ByteWriter writer) {
         writer.writeLong(high).writeLong(low);
     }
 

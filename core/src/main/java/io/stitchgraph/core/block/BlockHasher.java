@@ -1,4 +1,4 @@
-package io.stitchgraph.protocol.block;
+package io.stitchgraph.core.block;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
