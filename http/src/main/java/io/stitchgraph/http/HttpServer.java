@@ -34,6 +34,7 @@ import io.stitchgraph.http.admission.ConnectionLimiter;
 import io.stitchgraph.http.admission.RefusalPacer;
 import io.stitchgraph.http.call.CompletionQueue;
 import io.stitchgraph.http.call.GraphCalls;
+import io.stitchgraph.http.call.ServiceLink;
 import io.stitchgraph.http.call.TaskBatcher;
 import io.stitchgraph.http.call.ThreadContext;
 import io.stitchgraph.http.endpoint.ClusterIdentity;
@@ -74,7 +75,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request passes through {@link Connection} (framing and timeouts), {@link AccessControl}, {@code Exchange}
  * (admission and thread handoff) and an endpoint class. A call of a stream passes through {@code GrpcConnection},
  * {@code GrpcStream} and {@code StreamCall}. Both reach the graph through {@link GraphCalls}. Parsing and serialization run on the connection's HTTP thread,
- * or on a worker if the payload is large. The {@link GraphService} is called only on the protocol loop.
+ * or on a worker if the payload is large. A {@link GraphService} is called only on its own loop.
  */
 public final class HttpServer implements AutoCloseable {
     public static final List<String> DEFAULT_PLACEHOLDER_IDS = KeyValidator.DEFAULT_PLACEHOLDER_IDS;
@@ -110,6 +111,9 @@ public final class HttpServer implements AutoCloseable {
             Path dataDirectory,
             ClusterIdentity cluster) {}
 
+    /** A gateway for checks, whose loop runs on an HTTP thread. */
+    public record CheckGateway(EventLoop loop, GraphService service) {}
+
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ExecutorService workers = createWorkers();
     private final RequestStatistics statistics = new RequestStatistics();
@@ -121,7 +125,12 @@ public final class HttpServer implements AutoCloseable {
     private final ConnectionLimiter http2Limiter;
     private final Channel listener;
 
-    private HttpServer(Options options, Limits limits, EventLoop protocolLoop, GraphService service)
+    private HttpServer(
+            Options options,
+            Limits limits,
+            EventLoop protocolLoop,
+            GraphService service,
+            Map<EventExecutor, CheckGateway> checkGateways)
             throws IOException {
         var accessControl =
                 new AccessControl(options.access(), options.bindAddress().getHostString());
@@ -144,6 +153,14 @@ public final class HttpServer implements AutoCloseable {
         Map<EventExecutor, ThreadContext> contexts = new HashMap<>();
         for (EventExecutor httpLoop : options.eventLoopGroup()) {
             CheckQueue writeChecks = createCheckQueue(httpLoop, null);
+            var completions = new CompletionQueue(httpLoop);
+            var toProtocolLoop = new TaskBatcher(
+                    httpLoop, MAX_CALL_BATCH_SIZE, batch -> protocolLoop.execute(() -> batch.forEach(Runnable::run)));
+            var mainLink = new ServiceLink(service, protocolLoop, toProtocolLoop, completions::submitBatch);
+            CheckGateway own = checkGateways.get(httpLoop);
+            ServiceLink checkLink = own == null
+                    ? mainLink
+                    : new ServiceLink(own.service(), own.loop(), own.loop()::runAfterBatch, completions::submitBatch);
             contexts.put(
                     httpLoop,
                     new ThreadContext(
@@ -157,14 +174,8 @@ public final class HttpServer implements AutoCloseable {
                             new RefusalPacer(System.nanoTime()),
                             writeChecks,
                             createCheckQueue(httpLoop, writeChecks),
-                            new TaskBatcher(
-                                    httpLoop,
-                                    MAX_CALL_BATCH_SIZE,
-                                    batch -> protocolLoop.execute(() -> batch.forEach(Runnable::run))),
-                            new TaskBatcher(
-                                    protocolLoop::runAfterBatch,
-                                    Integer.MAX_VALUE,
-                                    new CompletionQueue(httpLoop)::submitBatch)));
+                            mainLink,
+                            checkLink));
         }
         for (EventExecutor httpLoop : contexts.keySet()) {
             clientBuffers.put(httpLoop, new ClientBuffers(httpLoop, limits.smallRequestBytes() / contexts.size()));
@@ -173,10 +184,7 @@ public final class HttpServer implements AutoCloseable {
         contexts.forEach((httpLoop, context) -> streamHubs.put(
                 httpLoop,
                 new StreamHub(
-                        context.withToHttpThread(new TaskBatcher(
-                                protocolLoop::runAfterBatch,
-                                Integer.MAX_VALUE,
-                                batch -> httpLoop.execute(() -> batch.forEach(Runnable::run)))),
+                        context.withCompletionHandler(batch -> httpLoop.execute(() -> batch.forEach(Runnable::run))),
                         calls)));
         protocolLoop.execute(() -> service.watchRouting(routing -> {
             var message = new RoutingMessage(options.cluster().clusterId(), routing);
@@ -222,14 +230,20 @@ public final class HttpServer implements AutoCloseable {
         listener = binding.channel();
     }
 
-    /** Blocks until the port is bound, so it must not be called on a thread of options.eventLoopGroup. */
-    public static HttpServer start(Options options, EventLoop protocolLoop, GraphService service) throws IOException {
-        return start(options, Limits.createForHeap(Runtime.getRuntime().maxMemory()), protocolLoop, service);
+    /** Blocks until the port is bound, so it must not be called on a thread of options.eventLoopGroup. The checks of a thread without an entry in checkGateways go to service. */
+    public static HttpServer start(
+            Options options,
+            EventLoop protocolLoop,
+            GraphService service,
+            Map<EventExecutor, CheckGateway> checkGateways)
+            throws IOException {
+        return new HttpServer(
+                options, Limits.createForHeap(Runtime.getRuntime().maxMemory()), protocolLoop, service, checkGateways);
     }
 
     public static HttpServer start(Options options, Limits limits, EventLoop protocolLoop, GraphService service)
             throws IOException {
-        return new HttpServer(options, limits, protocolLoop, service);
+        return new HttpServer(options, limits, protocolLoop, service, Map.of());
     }
 
     public InetSocketAddress getAddress() {

@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -69,7 +70,7 @@ final class HttpBenchmark {
                 Path.of("."),
                 new ClusterIdentity("test", 2));
         try (HttpServer server =
-                HttpServer.start(options, new NettyProtocolLoop(group.next()), new ConstantService())) {
+                HttpServer.start(options, new NettyProtocolLoop(group.next()), new ConstantService(), Map.of())) {
             List<SocketChannel> connections = new ArrayList<>();
             while (connections.size() < Integer.parseInt(arguments[1])) {
                 connections.add(SocketChannel.open(server.getAddress()));

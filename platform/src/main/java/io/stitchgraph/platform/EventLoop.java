@@ -3,7 +3,7 @@ package io.stitchgraph.platform;
 import java.util.concurrent.Executor;
 
 /**
- * The one thread that owns a server's protocol state. Only {@link #execute} and {@link #getNanoTime} may be called from
+ * The one thread that owns a part of a server's protocol state. Only {@link #execute} and {@link #getNanoTime} may be called from
  * other threads. An exception that escapes a task, here or on a worker, stops the server.
  */
 public interface EventLoop extends Executor {
@@ -13,6 +13,9 @@ public interface EventLoop extends Executor {
     /** Runs task on the loop later, in submission order. */
     @Override
     void execute(Runnable task);
+
+    /** Throws if another loop's thread is the caller. */
+    default void requireOwnership() {}
 
     /** Runs task once, after at least delayNanos. */
     Timer schedule(long delayNanos, Runnable task);

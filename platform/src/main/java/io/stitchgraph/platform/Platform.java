@@ -45,6 +45,22 @@ public record Platform(
                 new StepDurations());
     }
 
+    /** Returns the platform of another loop of this server. That loop must not use the network, files or budgets of disk and cache. */
+    public Platform createForLoop(EventLoop otherLoop) {
+        return new Platform(
+                otherLoop,
+                network,
+                dataDirectory,
+                marker,
+                memory,
+                new Random(random.nextLong()),
+                epochMillis,
+                clusterId,
+                diskBudget,
+                cacheBudget,
+                stepDurations);
+    }
+
     public Platform withNetwork(Network newNetwork) {
         return new Platform(
                 loop,

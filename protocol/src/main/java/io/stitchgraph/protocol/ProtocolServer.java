@@ -3,6 +3,7 @@ package io.stitchgraph.protocol;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.Callback;
@@ -24,10 +25,12 @@ import io.stitchgraph.protocol.coordinator.JobRunner;
 import io.stitchgraph.protocol.coordinator.OperationFollower;
 import io.stitchgraph.protocol.coordinator.OperationJob;
 import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
 import io.stitchgraph.protocol.job.JobHost;
 import io.stitchgraph.protocol.job.WorkerPlanner;
 import io.stitchgraph.protocol.link.FrameRouter;
 import io.stitchgraph.protocol.load.BulkLoads;
+import io.stitchgraph.protocol.loop.GatewayLoops;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.JobMessage;
@@ -35,6 +38,7 @@ import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.MonitorMessage;
+import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.RecoveryEpochsMessage.Announcement;
 import io.stitchgraph.protocol.message.RootCommand;
@@ -54,8 +58,10 @@ import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.host.ReplicationHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +77,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final ReplicationHost host;
     private final RootLink rootLink;
     private final PlacementGossip gossip;
+    private final ReadVersions readVersions;
     private final Gateway gateway;
+    private final GatewayLoops gatewayLoops;
     private final LocalReplicas replicas;
     private final RecoveryEpochsFilter recoveryEpochsFilter;
     private final Migration migration;
@@ -101,7 +109,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         router.setRouteChangeListener(host::handleRouteChange);
         rootLink = new RootLink(context, this::handleVersionUpdate, this::handleRootRouteChange);
         gossip = new PlacementGossip(context);
-        gateway = new Gateway(context, rootLink, this);
+        readVersions = new ReadVersions(context, rootLink);
+        gateway = new Gateway(context, readVersions, this);
+        gatewayLoops = new GatewayLoops(context, gateway, readVersions, this::acceptsWrites);
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink, gateway.getGroupCaller());
@@ -211,6 +221,14 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         return gateway;
     }
 
+    /**
+     * Starts a further gateway on each of loops, for the calls that {@link GraphService#isCheck} accepts. Call it at most once.
+     * Each result belongs to its loop.
+     */
+    public List<Supplier<GraphService>> startCheckGateways(List<? extends EventLoop> loops) {
+        return gatewayLoops.startGateways(loops);
+    }
+
     @Override
     public void handleFrame(int senderId, byte[] frame) {
         router.handleFrame(senderId, frame, messenger::handleFrame);
@@ -222,12 +240,16 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             host.handleDisconnect(serverId);
             rootLink.handleDisconnect(serverId);
             gateway.handleDisconnect(serverId);
+            gatewayLoops.handleDisconnect(serverId);
         }
     }
 
     @Override
     public ServerStatus getStatus() {
-        return new StatusReporter(context, replicas, rootLink, monitor, router).getStatus(gateway.getGauges());
+        gatewayLoops.collectCounts();
+        Map<String, Long> gauges = gateway.getGauges();
+        gauges.merge("in_flight_edges", gatewayLoops.sumWriteCostInFlight(), Long::sum);
+        return new StatusReporter(context, replicas, rootLink, monitor, router).getStatus(gauges);
     }
 
     @Override
@@ -270,7 +292,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private void registerHandlers() {
         RootRoutes.registerHandlers(messageRouter, replicas::getRoot);
         ShardRoutes.registerHandlers(messageRouter, this::findServingShard);
+        gatewayLoops.registerHandlers(messageRouter);
         gateway.registerHandlers(messageRouter);
+        messageRouter.addHandler(
+                ReadVersionMessage.class,
+                (senderId, message) -> gateway.runEvent(() -> readVersions.handleMessage(senderId, message)));
         replicas.registerHandlers(messageRouter);
         migration.registerHandlers(messageRouter);
         upgrade.registerHandlers(messageRouter);
@@ -315,6 +341,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     private void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
         gateway.handleVersionUpdate(versionUpdate);
+        gatewayLoops.handleVersionUpdate(versionUpdate);
         for (ShardUpdate update : versionUpdate.shardUpdates()) {
             ShardReplica shard = findServingShard(update.shardId());
             if (shard != null) {

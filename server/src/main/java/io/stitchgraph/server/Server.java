@@ -8,7 +8,6 @@ import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.endpoint.ClusterIdentity;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
-import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.network.Endpoints;
 import io.stitchgraph.server.network.PeerAdmission;
@@ -17,6 +16,7 @@ import io.stitchgraph.server.platform.CorePinning;
 import io.stitchgraph.server.platform.DiskReserve;
 import io.stitchgraph.server.platform.FileDirectory;
 import io.stitchgraph.server.platform.HttpLoopGroup;
+import io.stitchgraph.server.platform.HttpThreads;
 import io.stitchgraph.server.platform.LatencyThreadFactory;
 import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
@@ -116,7 +116,7 @@ public final class Server {
             protocol.thenAccept(server -> server.excludeFromMigration(excludedIds));
             loop.execute(() -> startProtocol(platform, network, isFounding, protocol));
             var sequence = new StartSequence(dataPath, loop, protocol, () -> {
-                HttpServer http = startHttp(loop, protocol.join().getService());
+                HttpServer http = startHttp(loop, protocol.join());
                 Runtime.getRuntime()
                         .addShutdownHook(new Thread(new ShutdownSequence(loop, protocol.join(), http), "drain"));
                 return http;
@@ -175,19 +175,11 @@ public final class Server {
         });
     }
 
-    private HttpServer startHttp(NettyEventLoop loop, GraphService service) {
-        // With fewer than 3 cores, a handoff between threads costs more than the parallelism gains. One polling
-        // thread serves as many small requests as the protocol loop, but with 3 cores it sleeps, and that takes two.
-        int processorCount = Runtime.getRuntime().availableProcessors();
-        int defaultCount = switch (processorCount) {
-            case 1, 2 -> 0;
-            case 3 -> 2;
-            default -> Math.min(processorCount / 4, 4);
-        };
-        int threadCount = Integer.getInteger("stitchgraph.httpThreads", defaultCount);
+    private HttpServer startHttp(NettyEventLoop loop, ProtocolServer protocol) {
+        int threadCount = HttpThreads.chooseCount();
         EventLoopGroup group = threadCount == 0
                 ? loop.getIoLoop()
-                : new HttpLoopGroup(threadCount, new LatencyThreadFactory("http", false));
+                : new HttpLoopGroup(threadCount, new LatencyThreadFactory("http", false), loop);
         CorePinning.start("protocol-", "http-");
         try {
             HttpServer http = HttpServer.start(
@@ -201,7 +193,8 @@ public final class Server {
                             new ClusterIdentity(
                                     config.clusterId(), config.settings().shardCount())),
                     loop,
-                    service);
+                    protocol.getService(),
+                    HttpThreads.startGateways(group, loop, protocol));
             LOGGER.info("server {} listens at {}", serverId, config.server().url());
             return http;
         } catch (IOException exception) {

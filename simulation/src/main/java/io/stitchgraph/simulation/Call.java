@@ -2,6 +2,7 @@ package io.stitchgraph.simulation;
 
 import static io.stitchgraph.simulation.ViolationError.checkThat;
 
+import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.testkit.Scheduler;
@@ -34,13 +35,13 @@ final class Call<T> implements Callback<T> {
     }
 
     /** Runs on the event loop, just before the request. The timers use the server's clock, so they allow for pauses. */
-    void startTimer(long timeoutMillis) {
+    void startTimer(EventLoop loop, long timeoutMillis) {
         startNanos = scheduler.getNanoTime();
         Runnable checkCompletion =
                 () -> checkThat(isCompleted(), "%s has no answer after timeoutMillis=%d", this, timeoutMillis);
-        incarnation.getLoop().schedule(Duration.ofMillis(timeoutMillis).toNanos(), () -> {
+        loop.schedule(Duration.ofMillis(timeoutMillis).toNanos(), () -> {
             if (!isCompleted()) {
-                incarnation.getLoop().schedule(TIMEOUT_TOLERANCE.toNanos(), checkCompletion);
+                loop.schedule(TIMEOUT_TOLERANCE.toNanos(), checkCompletion);
             }
         });
     }

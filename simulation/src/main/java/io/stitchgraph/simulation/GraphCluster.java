@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -53,10 +54,17 @@ final class GraphCluster {
 
     private @Nullable Duration replacementDelay;
     private boolean hasIndirectRoutes = true;
+    private int checkLoopCount;
 
     /** Starts the founding servers. */
     GraphCluster(long seed, ClusterSettings settings) {
+        this(seed, settings, 0);
+    }
+
+    /** Each server gets checkLoopCount further event loops, each with a gateway for checks. */
+    GraphCluster(long seed, ClusterSettings settings, int checkLoopCount) {
         this(new SimulatedCluster(seed), settings);
+        this.checkLoopCount = checkLoopCount;
         for (ServerAddress address : settings.foundingServers()) {
             foundingIds.add(address.id());
             startServer(address.id());
@@ -153,6 +161,9 @@ final class GraphCluster {
             foundingIds.remove(serverId);
             server.setListener(protocolServer);
             incarnation.protocol = protocolServer;
+            incarnation.checkLoops =
+                    Stream.generate(server::addLoop).limit(checkLoopCount).toList();
+            incarnation.checkServices = protocolServer.startCheckGateways(incarnation.checkLoops);
         });
     }
 
@@ -287,6 +298,9 @@ final class GraphCluster {
         private final EventLoop loop;
         private final Scheduler scheduler;
         private @Nullable ProtocolServer protocol;
+        private List<EventLoop> checkLoops = List.of();
+        private List<Supplier<GraphService>> checkServices = List.of();
+        private int checkCount;
         private final boolean hadEmptyDisk;
         private long restartNanos = Long.MAX_VALUE;
 
@@ -313,6 +327,19 @@ final class GraphCluster {
         /** For tasks on {@link #getLoop}, which run after the task that starts the server. */
         GraphService getService() {
             return Objects.requireNonNull(protocol).getService();
+        }
+
+        /** Runs task with a gateway, on its loop. Checks go to each gateway for checks in turn, if there are any. */
+        void callService(boolean isCheck, BiConsumer<EventLoop, GraphService> task) {
+            if (isCheck && !checkLoops.isEmpty()) {
+                int index = checkCount++ % checkLoops.size();
+                checkLoops
+                        .get(index)
+                        .execute(() -> task.accept(
+                                checkLoops.get(index), checkServices.get(index).get()));
+            } else {
+                loop.execute(() -> task.accept(loop, getService()));
+            }
         }
 
         void setWarmingUp(boolean isWarmingUp) {

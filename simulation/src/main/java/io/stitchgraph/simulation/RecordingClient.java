@@ -57,6 +57,15 @@ final class RecordingClient {
         majorityMonitor = new MajorityMonitor(cluster);
     }
 
+    /** A write of edges or a read of nodes, with itemCount edges and keys. */
+    private record NodeRequest<T>(int itemCount, BiConsumer<GraphService, Callback<T>> request)
+            implements BiConsumer<GraphService, Callback<T>> {
+        @Override
+        public void accept(GraphService service, Callback<T> callback) {
+            request.accept(service, callback);
+        }
+    }
+
     MajorityMonitor getMajorityMonitor() {
         return majorityMonitor;
     }
@@ -75,8 +84,13 @@ final class RecordingClient {
                 "writeEdges",
                 serverId,
                 timeoutMillis,
-                (service, callback) -> service.writeEdges(
-                        edges.stream().map(TextEdge::toEdge).toList(), encodeKeys(checkKeys), timeoutMillis, callback));
+                new NodeRequest<>(
+                        edges.size() + checkKeys.size(),
+                        (service, callback) -> service.writeEdges(
+                                edges.stream().map(TextEdge::toEdge).toList(),
+                                encodeKeys(checkKeys),
+                                timeoutMillis,
+                                callback)));
         return recordEdgeWrite(call, edges, checkKeys, result -> result);
     }
 
@@ -136,8 +150,10 @@ final class RecordingClient {
                 serverId,
                 mode,
                 timeoutMillis,
-                (service, callback) ->
-                        service.readConnected(encodeKey(first), encodeKey(second), mode, timeoutMillis, callback));
+                new NodeRequest<>(
+                        2,
+                        (service, callback) -> service.readConnected(
+                                encodeKey(first), encodeKey(second), mode, timeoutMillis, callback)));
         return call.addSuccessHandler(result -> {
             checkRead(call, mode, result.stamp(), List.of(first, second));
             addAnswer(() -> new History.ConnectedAnswer(
@@ -151,7 +167,10 @@ final class RecordingClient {
                 serverId,
                 mode,
                 timeoutMillis,
-                (service, callback) -> service.readComponents(encodeKeys(keys), mode, timeoutMillis, callback));
+                new NodeRequest<>(
+                        keys.size(),
+                        (service, callback) ->
+                                service.readComponents(encodeKeys(keys), mode, timeoutMillis, callback)));
         return call.addSuccessHandler(result -> {
             checkRead(call, mode, result.stamp(), keys);
             recordComponents(call, keys, result);
@@ -251,10 +270,11 @@ final class RecordingClient {
         GraphCluster.Incarnation incarnation = cluster.getIncarnation(serverId);
         var call = new Call<T>(name + " on serverId=" + serverId, cluster.getScheduler(), incarnation);
         calls.add(call);
-        incarnation.getLoop().execute(() -> {
-            call.startTimer(timeoutMillis);
-            request.accept(incarnation.getService(), call);
-        });
+        incarnation.callService(
+                request instanceof NodeRequest<T> nodes && GraphService.isCheck(nodes.itemCount()), (loop, service) -> {
+                    call.startTimer(loop, timeoutMillis);
+                    request.accept(service, call);
+                });
         return call;
     }
 

@@ -66,7 +66,10 @@ final class Simulation {
         hasOperations = hasExtensions && Draws.drawChance(operationRandom, OPERATIONS_PROBABILITY);
         random = new SplittableRandom(seed);
         config = SimulationConfig.drawConfig(random.split(), possibleFaults);
-        cluster = new GraphCluster(random.nextLong(), config.settings());
+        cluster = new GraphCluster(
+                random.nextLong(),
+                config.settings(),
+                Math.floorMod(config.settings().hashSeed() >> 8, 3));
         client = new RecordingClient(cluster);
         if (config.hasLargeHeap()) {
             cluster.getServerIds()

@@ -123,7 +123,7 @@ class MajorityMonitorTest {
         monitor.updateOutages();
         script.runFor(delay);
         var call = new Call<Long>("read", script.cluster.getScheduler(), script.cluster.getIncarnation(0));
-        call.startTimer(RecordingClient.DEFAULT_TIMEOUT_MILLIS);
+        call.startTimer(script.cluster.getIncarnation(0).getLoop(), RecordingClient.DEFAULT_TIMEOUT_MILLIS);
         call.handleSuccess(0L);
         monitor.checkSuccess(call, 0);
     }

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedEventLoop implements EventLoop {
     private static final long MIN_WAKE_NANOS = 2_000;
     private static final long MAX_WAKE_NANOS = 30_000;
+
+    /** One in this many iterations of a further loop waits for up to MAX_PREEMPTION_NANOS, so that its inputs age. */
+    private static final int PREEMPTION_PERIOD = 50;
+
+    private static final long MAX_PREEMPTION_NANOS = 3_000_000;
     private static final long MAX_TIMER_NANOS = Long.MAX_VALUE / 8;
     private static final int MAX_AFTER_BATCH_TASKS = 1_000_000;
 
@@ -31,6 +36,10 @@ final class SimulatedEventLoop implements EventLoop {
     private final Queue<Runnable> dueTimers = new ArrayDeque<>();
     private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
     private final PriorityQueue<LoopTimer> timers = new PriorityQueue<>();
+
+    /** All loops of this process, in the order of their creation. */
+    private List<SimulatedEventLoop> processLoops = new ArrayList<>(List.of(this));
+
     private final List<Runnable> suspendedWorkers = new ArrayList<>();
     private long timerCount;
     private long wakeNanos = Long.MAX_VALUE;
@@ -63,7 +72,18 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     @Override
+    public void requireOwnership() {
+        for (SimulatedEventLoop loop : processLoops) {
+            if (loop.isIterating && !isIterating) {
+                throw new IllegalStateException("loopIndex=%d has used the state of loopIndex=%d"
+                        .formatted(processLoops.indexOf(loop), processLoops.indexOf(this)));
+            }
+        }
+    }
+
+    @Override
     public Timer schedule(long delayNanos, Runnable task) {
+        requireOwnership();
         var timer = new LoopTimer(getNanoTime() + Math.clamp(delayNanos, 0, MAX_TIMER_NANOS), timerCount++, task);
         timers.add(timer);
         scheduleIteration();
@@ -72,6 +92,7 @@ final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public void runAfterBatch(Runnable task) {
+        requireOwnership();
         afterBatchTasks.add(task);
         scheduleIteration();
     }
@@ -79,6 +100,19 @@ final class SimulatedEventLoop implements EventLoop {
     @Override
     public Executor createWorker(WorkerKind kind) {
         return new Worker(kind);
+    }
+
+    /** Returns a further loop of this process. */
+    SimulatedEventLoop addLoop() {
+        var loop = new SimulatedEventLoop(scheduler, clock, disk, random.split(), failureHandler);
+        loop.processLoops = processLoops;
+        loop.isPaused = isPaused;
+        processLoops.add(loop);
+        return loop;
+    }
+
+    List<SimulatedEventLoop> getProcessLoops() {
+        return processLoops;
     }
 
     boolean isPaused() {
@@ -131,7 +165,8 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     private long drawWakeNanos() {
-        return random.nextLong(MIN_WAKE_NANOS, MAX_WAKE_NANOS);
+        boolean isPreempted = !equals(processLoops.getFirst()) && random.nextInt(PREEMPTION_PERIOD) == 0;
+        return random.nextLong(MIN_WAKE_NANOS, isPreempted ? MAX_PREEMPTION_NANOS : MAX_WAKE_NANOS);
     }
 
     private void runIteration() {

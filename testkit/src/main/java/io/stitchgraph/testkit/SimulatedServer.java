@@ -1,5 +1,6 @@
 package io.stitchgraph.testkit;
 
+import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.platform.VolatileMarker;
@@ -105,6 +106,11 @@ public final class SimulatedServer {
         getRunningProcess().endpoint.setListener(listener);
     }
 
+    /** Adds an event loop to the running process. Its iterations interleave with those of the others at random. */
+    public EventLoop addLoop() {
+        return getRunningProcess().loop.addLoop();
+    }
+
     /** Queues task on the event loop of the running process. */
     public void execute(Runnable task) {
         getRunningProcess().loop.execute(task);
@@ -173,11 +179,11 @@ public final class SimulatedServer {
 
     /** Suspends the event loop and the workers, as SIGSTOP does. Frames queue up and the clock keeps running. */
     public void pause() {
-        getRunningProcess().loop.setPaused(true);
+        getRunningProcess().loop.getProcessLoops().forEach(loop -> loop.setPaused(true));
     }
 
     public void resume() {
-        getRunningProcess().loop.setPaused(false);
+        getRunningProcess().loop.getProcessLoops().forEach(loop -> loop.setPaused(false));
     }
 
     /** Returns the time on this server's clock. */
@@ -199,7 +205,7 @@ public final class SimulatedServer {
 
     private void rescheduleTimers() {
         if (process != null) {
-            process.loop.scheduleIteration();
+            process.loop.getProcessLoops().forEach(SimulatedEventLoop::scheduleIteration);
         }
     }
 
@@ -217,7 +223,7 @@ public final class SimulatedServer {
 
     private void stopProcess() {
         if (process != null) {
-            process.loop.stop();
+            process.loop.getProcessLoops().forEach(SimulatedEventLoop::stop);
             process = null;
         }
         disk.closeHandles();

@@ -140,8 +140,13 @@ public abstract class ApiCall {
 
     /** Runs call on the protocol loop. A failure becomes the response. */
     public final <T> void callService(Consumer<Callback<T>> call, Consumer<T> handler) {
+        callService(context.mainLink(), call, handler);
+    }
+
+    /** Runs call, which may use only the service of link, on that service's loop. */
+    final <T> void callService(ServiceLink link, Consumer<Callback<T>> call, Consumer<T> handler) {
         trace.startStep(RequestTrace.Step.SERVICE);
-        context.toProtocolLoop().execute(new ServiceCall<>(call, handler));
+        link.toService().execute(new ServiceCall<>(link.toHttpThread(), call, handler));
     }
 
     /** Runs task on a worker if isExpensive, else at once. */
@@ -246,18 +251,19 @@ public abstract class ApiCall {
     }
 
     /**
-     * Runs twice: on the protocol loop to start the call, and on the HTTP thread to deliver its outcome. The protocol
-     * loop allocates nothing for it.
+     * Runs twice: on the service's loop to start the call, and on the HTTP thread to deliver its outcome. The former
+     * allocates nothing for it.
      */
     private final class ServiceCall<T> implements Runnable, Callback<T> {
-        private final Executor toHttpThread = context.toHttpThread();
+        private final Executor toHttpThread;
         private final Consumer<Callback<T>> call;
         private final Consumer<T> handler;
         private @Nullable T result;
         private @Nullable ErrorCode failureCode;
         private String failureMessage = "";
 
-        ServiceCall(Consumer<Callback<T>> call, Consumer<T> handler) {
+        ServiceCall(Executor toHttpThread, Consumer<Callback<T>> call, Consumer<T> handler) {
+            this.toHttpThread = toHttpThread;
             this.call = call;
             this.handler = handler;
         }

@@ -52,12 +52,14 @@ public final class GraphCalls {
                     result -> finishCheck(call, lagMeter.addElapsedTime(result), handler));
             return;
         }
+        ServiceLink link = call.context.selectLink(edges.size() + checkKeys.size());
         call.<Components>callService(
+                link,
                 callback -> {
                     if (edges.isEmpty()) {
-                        service.readComponents(checkKeys, ReadMode.FRESH, call.getRemainingMillis(), callback);
+                        link.service().readComponents(checkKeys, ReadMode.FRESH, call.getRemainingMillis(), callback);
                     } else {
-                        service.writeEdges(edges, checkKeys, call.getRemainingMillis(), callback);
+                        link.service().writeEdges(edges, checkKeys, call.getRemainingMillis(), callback);
                     }
                 },
                 result -> finishCheck(call, new CheckResult(result, List.of()), handler));
@@ -104,14 +106,15 @@ public final class GraphCalls {
     }
 
     public void readConnected(ApiCall call, byte[] first, byte[] second, ReadMode mode, Read.Format<Connected> format) {
+        ServiceLink link = call.context.checkLink();
         Read.Call<Connected> read = (readMode, timeoutMillis, callback) ->
-                service.readConnected(first, second, readMode, timeoutMillis, callback);
+                link.service().readConnected(first, second, readMode, timeoutMillis, callback);
         storedKeyCheck.checkKeys(
                 call,
                 mode,
                 List.of(first, second),
                 index -> index == 0 ? "a" : "b",
-                () -> Read.start(call, mode, format, read));
+                () -> Read.start(call, link, mode, format, read));
     }
 
     public void readComponent(ApiCall call, byte[] key, ReadMode mode, Read.Format<Components> format) {
@@ -141,11 +144,14 @@ public final class GraphCalls {
     }
 
     private void readNodes(ApiCall call, List<byte[]> keys, ReadMode mode, Read.Format<Components> format) {
+        ServiceLink link = call.context.selectLink(keys.size());
         Read.start(
                 call,
+                link,
                 mode,
                 format,
-                (readMode, timeoutMillis, callback) -> service.readComponents(keys, readMode, timeoutMillis, callback));
+                (readMode, timeoutMillis, callback) ->
+                        link.service().readComponents(keys, readMode, timeoutMillis, callback));
     }
 
     private static String formatNodeField(int index) {

@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
  * thread; the handoffs to the protocol loop and the worker order the accesses from those threads.
  */
 public final class Read<T> {
-    /** Starts the read on the protocol loop. */
+    /** Starts the read on the service's loop. */
     public interface Call<T> {
         void start(ReadMode mode, long timeoutMillis, Callback<T> callback);
     }
@@ -30,6 +30,7 @@ public final class Read<T> {
     public record Format<T>(ToIntFunction<T> itemCounter, Encoder<T> encoder) {}
 
     private final ApiCall apiCall;
+    private final ServiceLink link;
     private final ReadMode mode;
     private final Format<T> format;
     private final Call<T> call;
@@ -37,7 +38,8 @@ public final class Read<T> {
     private long resultNanos;
     private long lagMillis;
 
-    private Read(ApiCall apiCall, ReadMode mode, Format<T> format, Call<T> call) {
+    private Read(ApiCall apiCall, ServiceLink link, ReadMode mode, Format<T> format, Call<T> call) {
+        this.link = link;
         this.apiCall = apiCall;
         this.mode = mode;
         this.format = format;
@@ -45,8 +47,13 @@ public final class Read<T> {
     }
 
     public static <T> void start(ApiCall apiCall, ReadMode mode, Format<T> format, Call<T> call) {
-        var read = new Read<>(apiCall, mode, format, call);
-        apiCall.callService(read::callService, read::serializeResult);
+        start(apiCall, apiCall.context.mainLink(), mode, format, call);
+    }
+
+    /** call may use only the service of link. */
+    static <T> void start(ApiCall apiCall, ServiceLink link, ReadMode mode, Format<T> format, Call<T> call) {
+        var read = new Read<>(apiCall, link, mode, format, call);
+        apiCall.callService(link, read::callService, read::serializeResult);
     }
 
     private void callService(Callback<T> callback) {
@@ -82,7 +89,7 @@ public final class Read<T> {
     private void sendResult(ByteBuf content) {
         if (mode instanceof ReadMode.Stale(long maxLagMillis) && lagMillis > maxLagMillis) {
             content.release();
-            start(apiCall, ReadMode.FRESH, format, call);
+            start(apiCall, link, ReadMode.FRESH, format, call);
         } else {
             apiCall.sendResult(content);
         }

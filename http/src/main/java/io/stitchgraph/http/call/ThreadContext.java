@@ -7,13 +7,16 @@ import io.stitchgraph.http.admission.CheckQueue;
 import io.stitchgraph.http.admission.RefusalPacer;
 import io.stitchgraph.http.metrics.RequestStatistics;
 import io.stitchgraph.http.request.Limits;
+import io.stitchgraph.protocol.api.GraphService;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * What the connections of one HTTP thread share. The fields from httpThread on are specific to that thread.
  *
- * @param toProtocolLoop used on the HTTP thread only
- * @param toHttpThread used on the protocol loop only
+ * @param mainLink to the gateway on the protocol loop
+ * @param checkLink to the gateway for checks, which is the same unless this thread has its own
  */
 public record ThreadContext(
         String clusterId,
@@ -26,9 +29,15 @@ public record ThreadContext(
         RefusalPacer refusalPacer,
         CheckQueue writeChecks,
         CheckQueue readChecks,
-        Executor toProtocolLoop,
-        Executor toHttpThread) {
-    public ThreadContext withToHttpThread(Executor executor) {
+        ServiceLink mainLink,
+        ServiceLink checkLink) {
+    /** Returns the link for a write of edges, or a read of nodes, with itemCount edges and keys. */
+    ServiceLink selectLink(int itemCount) {
+        return GraphService.isCheck(itemCount) ? checkLink : mainLink;
+    }
+
+    public ThreadContext withCompletionHandler(Consumer<List<Runnable>> handler) {
+        ServiceLink newMainLink = mainLink.withCompletionHandler(handler);
         return new ThreadContext(
                 clusterId,
                 limits,
@@ -40,7 +49,7 @@ public record ThreadContext(
                 refusalPacer,
                 writeChecks,
                 readChecks,
-                toProtocolLoop,
-                executor);
+                newMainLink,
+                checkLink.equals(mainLink) ? newMainLink : checkLink.withCompletionHandler(handler));
     }
 }

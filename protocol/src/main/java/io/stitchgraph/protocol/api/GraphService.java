@@ -13,6 +13,14 @@ import org.jspecify.annotations.Nullable;
  * possibly before the call returns. The caller has validated keys and counts.
  */
 public interface GraphService {
+    /** The most edges and keys of a request that is a check. */
+    int MAX_CHECK_ITEMS = 64;
+
+    /** Returns whether a write of edges, or a read of nodes, with itemCount edges and keys is a check. */
+    static boolean isCheck(int itemCount) {
+        return itemCount <= MAX_CHECK_ITEMS;
+    }
+
     void writeEdges(List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback);
 
     /** Like {@link #writeEdges}, and also searches from each of checkKeys. Without edges it is a fresh read. */

@@ -26,19 +26,39 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** What this server believes about the cluster. All of it may be out of date. Owned by the event loop. */
+/**
+ * What this server believes about the cluster. All of it may be out of date. Owned by one event loop.
+ *
+ * <p>Other loops have copies, which follow it through snapshots. So every field except the listeners must be replaceable
+ * and hold a value that never changes, and a copy may change only the leaders and the latest version by itself.
+ */
 public final class ClusterView {
     public static final long UNKNOWN_VERSION = -1;
 
     private static final long SUSPENSION_NANOS = 1000 * ServerContext.MILLISECOND;
 
+    /** The state of a view at one moment. Immutable. */
+    public static final class Snapshot {
+        private final @Nullable Object[] values;
+        private final int[] shardLeaders;
+        private final int rootLeader;
+        private final long latestVersion;
+
+        private Snapshot(ClusterView view) {
+            values = ViewFields.readValues(view);
+            shardLeaders = view.shardLeaders;
+            rootLeader = view.rootLeader;
+            latestVersion = view.latestVersion;
+        }
+    }
+
     private record Suspension(String reason, long heardNanos) {}
 
-    private final Map<Integer, Suspension> suspensions = new HashMap<>();
+    private Map<Integer, Suspension> suspensions = Map.of();
     private final int serverId;
     private final ClusterSettings settings;
-    private final int[] shardLeaders;
-    private final int[] nearestHosts;
+    private int[] shardLeaders;
+    private int[] nearestHosts;
     private final List<IntConsumer> leaderListeners = new ArrayList<>();
     private final List<Runnable> routingListeners = new ArrayList<>();
     private final List<Runnable> excludedServersListeners = new ArrayList<>();
@@ -80,6 +100,39 @@ public final class ClusterView {
                 .mapToInt(group -> group.target().getFirst())
                 .toArray();
         rootLeader = placement.root().target().getFirst();
+    }
+
+    /** Returns a view with this state and no listeners, for another loop. */
+    public ClusterView createCopy() {
+        var copy = new ClusterView(serverId, settings, placement);
+        copy.applySnapshot(copy.takeSnapshot(), takeSnapshot());
+        return copy;
+    }
+
+    public Snapshot takeSnapshot() {
+        return new Snapshot(this);
+    }
+
+    /**
+     * Moves a copy from previous to next, and runs its listeners for leaders and exclusions. It takes only the leaders that
+     * differ between the two, because a redirect may be more recent.
+     */
+    @SuppressWarnings("ReferenceEquality") // A changed value is a new object.
+    public void applySnapshot(Snapshot previous, Snapshot next) {
+        Set<Integer> oldAvoidedIds = avoidedIds;
+        ViewFields.writeValues(this, next.values);
+        observeVersion(next.latestVersion);
+        if (next.rootLeader != previous.rootLeader) {
+            setLeader(Placement.ROOT, next.rootLeader);
+        }
+        for (int shardId = 0; next.shardLeaders != previous.shardLeaders && shardId < shardLeaders.length; shardId++) {
+            if (next.shardLeaders[shardId] != previous.shardLeaders[shardId]) {
+                setLeader(shardId, next.shardLeaders[shardId]);
+            }
+        }
+        if (avoidedIds != oldAvoidedIds) {
+            excludedServersListeners.forEach(Runnable::run);
+        }
     }
 
     /** Returns false while this server warms up, drains or is being removed. */
@@ -267,6 +320,7 @@ public final class ClusterView {
                 .findFirst()
                 .orElse(serverId);
         Set<Integer> otherZoneIds = findOtherZoneIds();
+        nearestHosts = new int[nearestHosts.length];
         Arrays.setAll(nearestHosts, shardId -> {
             List<Integer> hosts = placement.shards().get(shardId).target();
             List<Integer> choices = excludeIds(excludeIds(excludeIds(hosts, avoidedIds), otherZoneIds), busyIds);
@@ -348,6 +402,7 @@ public final class ClusterView {
         if (groupId == Placement.ROOT) {
             rootLeader = leaderId;
         } else {
+            shardLeaders = shardLeaders.clone();
             shardLeaders[groupId] = leaderId;
         }
         leaderListeners.forEach(listener -> listener.accept(groupId));
@@ -365,6 +420,7 @@ public final class ClusterView {
     }
 
     public void setSuspension(int groupId, String reason, long nowNanos) {
+        suspensions = new HashMap<>(suspensions);
         suspensions.put(groupId, new Suspension(reason, nowNanos));
     }
 

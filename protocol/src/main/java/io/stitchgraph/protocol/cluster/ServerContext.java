@@ -12,7 +12,10 @@ import java.util.function.Supplier;
 
 /**
  * The settings of a server, and the services that all of its roles use. State that only one role needs belongs in that
- * role's package. Owned by the event loop.
+ * role's package. Each event loop has its own, and owns it.
+ *
+ * @param loopIndex 0 for the protocol loop, and above that for a loop that has only a gateway for checks
+ * @param gatewayCount the gateways that share the server's limits on checks with this loop's
  */
 public record ServerContext(
         int serverId,
@@ -21,9 +24,36 @@ public record ServerContext(
         Partitioner partitioner,
         Messenger messenger,
         ClusterView view,
-        long[] counters) {
+        long[] counters,
+        int loopIndex,
+        int gatewayCount) {
     /** One millisecond. All durations in the protocol are in nanoseconds. */
     public static final long MILLISECOND = 1_000_000;
+
+    /** A power of two. */
+    public static final int MAX_LOOP_COUNT = 32;
+
+    /** Creates the context of the protocol loop. */
+    public ServerContext(
+            int serverId,
+            Platform platform,
+            ClusterSettings settings,
+            Partitioner partitioner,
+            Messenger messenger,
+            ClusterView view,
+            long[] counters) {
+        this(serverId, platform, settings, partitioner, messenger, view, counters, 0, 1);
+    }
+
+    /** Returns the loop that has started the call with callId. */
+    public static int getLoopIndex(long callId) {
+        return (int) callId & (MAX_LOOP_COUNT - 1);
+    }
+
+    /** Returns the id of this loop's call with callNumber. */
+    public long createCallId(long callNumber) {
+        return callNumber * MAX_LOOP_COUNT + loopIndex;
+    }
 
     public long getNanoTime() {
         return platform.loop().getNanoTime();

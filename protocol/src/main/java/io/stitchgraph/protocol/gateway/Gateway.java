@@ -30,7 +30,6 @@ import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.GroupCaller;
-import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.RoutingWatch;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Admission;
@@ -40,6 +39,7 @@ import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.listing.HubFinder;
 import io.stitchgraph.protocol.gateway.listing.ListingCursor;
 import io.stitchgraph.protocol.gateway.listing.Listings;
+import io.stitchgraph.protocol.gateway.lookup.VersionSource;
 import io.stitchgraph.protocol.gateway.read.BanStateRead;
 import io.stitchgraph.protocol.gateway.read.ComponentReads;
 import io.stitchgraph.protocol.gateway.read.NodeReader;
@@ -55,7 +55,6 @@ import io.stitchgraph.protocol.gateway.write.Writes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.MessageRouter;
-import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.placement.Placement;
@@ -110,10 +109,10 @@ public final class Gateway implements GraphService {
     private final Admission versionChecks;
     private final Admission scans;
 
-    public Gateway(ServerContext context, RootLink rootLink, Administration administration) {
+    public Gateway(ServerContext context, VersionSource readVersions, Administration administration) {
         this.context = context;
         this.administration = administration;
-        services = Services.create(context, rootLink);
+        services = Services.create(context, readVersions);
         listings = new Listings(services);
         hubs = new HubFinder(services);
         writes = new Writes(services, administration::acceptsWrites);
@@ -144,10 +143,11 @@ public final class Gateway implements GraphService {
                 CallResponse.class,
                 (senderId, response) ->
                         services.clock().runEvent(() -> services.dispatcher().handleResponse(senderId, response)));
-        router.addHandler(
-                ReadVersionMessage.class,
-                (senderId, message) ->
-                        services.clock().runEvent(() -> services.readVersions().handleMessage(senderId, message)));
+    }
+
+    /** Runs handler, which ends a step of many requests. Their timers share one reading of the clock. */
+    public void runEvent(Runnable handler) {
+        services.clock().runEvent(handler);
     }
 
     public void handleNewMetadata() {
@@ -158,7 +158,9 @@ public final class Gateway implements GraphService {
         services.heavyCache().handleVersionUpdate(versionUpdate);
         services.recentChanges().handleVersionUpdate(versionUpdate);
         services.blocks().handleVersionUpdate(versionUpdate.version(), versionUpdate.blockVersion());
-        hubs.handleVersionUpdate(versionUpdate);
+        if (context.loopIndex() == 0) {
+            hubs.handleVersionUpdate(versionUpdate);
+        }
         searches.handleVersionUpdate(versionUpdate);
     }
 
@@ -169,6 +171,15 @@ public final class Gateway implements GraphService {
     /** Reads the summary of a label that exists at version, from whichever shard has it. */
     public void readSummary(long label, long version, long timeoutMillis, Callback<Summary> callback) {
         scans.startRequest(new SummaryRead(services, label, version, callback), 1, Long.MAX_VALUE, timeoutMillis);
+    }
+
+    public long getWriteCostInFlight() {
+        return writes.getCostInFlight();
+    }
+
+    /** Makes bulk work yield to the checks that another gateway of this server has just served. */
+    public void markChecksActive() {
+        services.checks().markActive();
     }
 
     public Map<String, Long> getGauges() {

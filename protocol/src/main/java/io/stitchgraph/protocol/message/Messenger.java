@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,7 @@ public final class Messenger {
 
     private final int serverId;
     private final EventLoop loop;
-    private final Network network;
+    private final @Nullable Network network;
     private final Handler handler;
     private final Int2ObjectOpenHashMap<Outbox> outboxes = new Int2ObjectOpenHashMap<>();
     private final ObjectArrayList<Outbox> openOutboxes = new ObjectArrayList<>();
@@ -91,13 +92,19 @@ public final class Messenger {
     private long messageCount;
     private long receivedBytes;
 
-    public Messenger(int serverId, EventLoop loop, Network network, Handler handler) {
+    /** Without a network, handler receives each message that is sent, with its destinationId. */
+    public Messenger(int serverId, EventLoop loop, @Nullable Network network, Handler handler) {
         this.serverId = serverId;
         this.loop = loop;
         this.network = network;
         this.handler = handler;
         tickNanos = loop.getNanoTime();
         pacer = new FramePacer(tickNanos);
+    }
+
+    /** Returns a messenger for a loop without connections, which passes each message and its destinationId to forwarder. */
+    public static Messenger createForwarding(int serverId, EventLoop loop, Handler forwarder) {
+        return new Messenger(serverId, loop, null, forwarder);
     }
 
     /** Sets the typical round trip to nearby servers, which bounds the pacing. 0 turns it off. */
@@ -123,6 +130,11 @@ public final class Messenger {
     }
 
     public void send(int destinationId, Message message) {
+        loop.requireOwnership();
+        if (network == null) {
+            handler.handleMessage(destinationId, message);
+            return;
+        }
         if (destinationId == serverId) {
             defer(() -> handler.handleMessage(serverId, message));
             return;
@@ -284,7 +296,8 @@ public final class Messenger {
         if (outbox.frame.getLength() == 0) {
             return;
         }
-        network.sendFrame(outbox.destinationId, outbox.frame.getArray(), outbox.frame.getLength());
+        Objects.requireNonNull(network)
+                .sendFrame(outbox.destinationId, outbox.frame.getArray(), outbox.frame.getLength());
         frameCount++;
         pacer.countFrame();
         outbox.isUrgent = false;

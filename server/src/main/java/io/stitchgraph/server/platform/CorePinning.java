@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each busy event loop on the core that it has to itself. The kernel otherwise moves such a thread behind another
- * busy one now and then, which stalls every request for milliseconds (journal/latency.md). A loop is released as soon as
+ * busy one now and then, which stalls every request for milliseconds (journal/latency.md). The other threads keep off that core: in a
+ * virtual machine the kernel would queue those that the loop wakes behind it, beside idle cores (journal/event-loops.md). A loop is released as soon as
  * it is mostly idle or has to share that core, so pinning needs no configuration and never holds it on a contended core.
  * Owned by a thread of its own.
  */
@@ -25,6 +26,7 @@ public final class CorePinning {
     private static final long IDLE_PERIOD_NANOS = 1_000_000_000;
     private static final int MAX_IDLE_PERIODS = 20;
     private static final int UNPINNED = -1;
+    private static final int MIN_UNPINNED_COUNT = 2;
     private static final double MIN_RUNNING_SHARE = 0.5;
     private static final double MAX_WAITING_SHARE = 0.1;
     /** The field "processor" of /proc/PID/stat, counted from the one after the thread's name. */
@@ -83,6 +85,7 @@ public final class CorePinning {
         tasks = liveTasks;
         BitSet allProcessors = Libc.readAffinity();
         idlePeriodCount++;
+        var unpinnedProcessors = (BitSet) allProcessors.clone();
         for (Task task : tasks.values()) {
             if (task.isLoop) {
                 sampleLoop(task);
@@ -90,7 +93,13 @@ public final class CorePinning {
                 String name = Files.readString(task.directory.resolve("comm"));
                 task.isLoop = loopNamePrefixes.stream().anyMatch(name::startsWith);
             }
-            BitSet processors = allProcessors;
+            if (task.pinnedProcessor != UNPINNED) {
+                unpinnedProcessors.clear(task.pinnedProcessor);
+            }
+        }
+        for (Task task : tasks.values()) {
+            BitSet processors =
+                    unpinnedProcessors.cardinality() >= MIN_UNPINNED_COUNT ? unpinnedProcessors : allProcessors;
             if (task.pinnedProcessor != UNPINNED) {
                 processors = new BitSet();
                 processors.set(task.pinnedProcessor);

@@ -1,23 +1,22 @@
 package io.stitchgraph.server.platform;
 
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import io.stitchgraph.platform.EventLoop;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The protocol's event loop, on the Netty thread that also serves the peer connections.
+ * An event loop on a Netty thread, which also serves connections: those of the peers for the protocol loop, and those of
+ * clients for the others.
  *
  * <p>One iteration handles ready sockets, due timers, queued tasks and then the after-batch tasks. It blocks only if no
  * task is queued. Tasks have their own queue because Netty drains its queue for up to a second without polling, so a
@@ -35,28 +34,24 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> roundTasks = new ArrayDeque<>();
     private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
-    private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
-    private final WorkerPool foregroundPool;
-    private final WorkerPool syncPool;
-    private final WorkerPool backgroundPool;
-    private final WorkerPool batchPool;
+    private final WorkerPools workers;
     private final BusyPolling polling = new BusyPolling();
     private final IoLoop ioLoop;
 
+    /** Creates a protocol loop. */
     public NettyEventLoop(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
-        int processorCount = Runtime.getRuntime().availableProcessors();
-        foregroundPool = createPool(
-                new DefaultThreadFactory("foreground", true), Math.clamp(processorCount, 2, 8), /* isShared= */ true);
-        syncPool = createPool(
-                new DefaultThreadFactory("sync", true), foregroundPool.getCorePoolSize(), /* isShared= */ true);
-        backgroundPool = createPool(
-                new DefaultThreadFactory("background", true),
-                Math.clamp(processorCount / 2, 2, 4),
-                /* isShared= */ true);
-        batchPool = createPool(new BatchThreadFactory(), Math.clamp(processorCount - 1, 1, 16), /* isShared= */ true);
-        ioLoop = new IoLoop();
+        workers = new WorkerPools();
+        ioLoop = new IoLoop(null, new ThreadPerTaskExecutor(new LatencyThreadFactory("protocol", false)));
         ioLoop.execute(() -> {}); // Netty starts its thread with the first task.
+    }
+
+    /** Creates a further loop of protocolLoop's server, which its group shuts down. */
+    NettyEventLoop(NettyEventLoop protocolLoop, IoEventLoopGroup group, Executor threadStarter) {
+        failureHandler = protocolLoop.failureHandler;
+        workers = protocolLoop.workers;
+        ioLoop = new IoLoop(group, threadStarter);
+        ioLoop.execute(() -> {});
     }
 
     /** Returns the Netty view of this loop, for registering channels. */
@@ -87,24 +82,22 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     @Override
-    public void runAfterBatch(Runnable task) {
+    public void requireOwnership() {
         if (!ioLoop.inEventLoop()) {
-            throw new IllegalStateException("runAfterBatch was called on thread "
-                    + Thread.currentThread().getName());
+            throw new IllegalStateException(
+                    "thread " + Thread.currentThread().getName() + " has used the state of another event loop");
         }
+    }
+
+    @Override
+    public void runAfterBatch(Runnable task) {
+        requireOwnership();
         afterBatchTasks.add(task);
     }
 
     @Override
     public Executor createWorker(WorkerKind kind) {
-        Executor worker = switch (kind) {
-            case LOG -> createPool(new LatencyThreadFactory("log", true), 1, /* isShared= */ false);
-            case COMPUTE -> createPool(new DefaultThreadFactory("compute", true), 1, /* isShared= */ false);
-            case FOREGROUND -> new SerialExecutor(foregroundPool);
-            case SYNC -> new SerialExecutor(syncPool);
-            case BACKGROUND -> new SerialExecutor(backgroundPool);
-            case BATCH -> new SerialExecutor(batchPool);
-        };
+        Executor worker = workers.createWorker(kind);
         return task -> worker.execute(() -> runTask(task));
     }
 
@@ -112,25 +105,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public void close() {
         ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
-        pools.forEach(ExecutorService::close);
+        workers.close();
     }
 
-    private WorkerPool createPool(ThreadFactory threadFactory, int threadCount, boolean isShared) {
-        var pool = new WorkerPool(threadFactory, threadCount, isShared);
-        pools.add(pool);
-        return pool;
-    }
-
-    private void runBatch() {
-        long startNanos = System.nanoTime();
-        boolean hasWork = !submittedTasks.isEmpty() || !afterBatchTasks.isEmpty();
+    private void runBatch(long startNanos, boolean hasRunNettyTasks) {
+        long extensionStartNanos = System.nanoTime();
+        boolean hasWork = hasRunNettyTasks || !submittedTasks.isEmpty() || !afterBatchTasks.isEmpty();
         do {
             Runnable task;
             while (roundTasks.size() < MAX_ROUND_TASK_COUNT && (task = submittedTasks.poll()) != null) {
                 roundTasks.add(task);
             }
             drainTasks(roundTasks);
-        } while (!submittedTasks.isEmpty() && System.nanoTime() - startNanos < BATCH_EXTENSION_NANOS);
+        } while (!submittedTasks.isEmpty() && System.nanoTime() - extensionStartNanos < BATCH_EXTENSION_NANOS);
         drainTasks(afterBatchTasks);
         if (hasWork) {
             polling.recordWork(startNanos);
@@ -153,9 +140,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     /** Netty's loop calls runAllTasks after each poll, and hasTasks after it has armed its wakeup and before it blocks. */
-    private final class IoLoop extends SingleThreadIoEventLoop {
-        IoLoop() {
-            super(null, new LatencyThreadFactory("protocol", false), Transport.createHandlerFactory());
+    final class IoLoop extends SingleThreadIoEventLoop {
+        IoLoop(@Nullable IoEventLoopGroup group, Executor threadStarter) {
+            super(group, threadStarter, Transport.createHandlerFactory());
+        }
+
+        NettyEventLoop getOwner() {
+            return NettyEventLoop.this;
         }
 
         void wakeUpIfBlocked() {
@@ -166,8 +157,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
         @Override
         protected boolean runAllTasks(long timeoutNanos) {
+            long startNanos = System.nanoTime();
             boolean hasRunTasks = super.runAllTasks(timeoutNanos);
-            runBatch();
+            runBatch(startNanos, hasRunTasks);
             return hasRunTasks;
         }
 

@@ -17,6 +17,7 @@ import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.FileDirectory;
 import io.stitchgraph.server.platform.HttpLoopGroup;
+import io.stitchgraph.server.platform.HttpThreads;
 import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
 import io.stitchgraph.server.platform.SharedMemoryMarker;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +60,7 @@ final class TemporaryCluster implements AutoCloseable {
     private final Path path;
     private final CompletableFuture<List<ProtocolServer>> servers = new CompletableFuture<>();
     private final NettyEventLoop loop;
-    private final EventLoopGroup httpGroup = new HttpLoopGroup(1, new DefaultThreadFactory("warm-up"));
+    private final EventLoopGroup httpGroup;
     private final List<HttpServer> httpServers = new ArrayList<>();
     private volatile @Nullable Throwable failure;
     private int handoverCount;
@@ -70,6 +72,7 @@ final class TemporaryCluster implements AutoCloseable {
             failure = cause;
             servers.completeExceptionally(cause);
         });
+        httpGroup = new HttpLoopGroup(1, new DefaultThreadFactory("warm-up"), loop);
     }
 
     /** Returns the HTTP addresses. The groups may have no leaders yet. */
@@ -100,7 +103,11 @@ final class TemporaryCluster implements AutoCloseable {
                 path,
                 new ClusterIdentity(clusterId, settings.shardCount()));
         for (ProtocolServer server : servers.join().subList(0, SERVER_COUNT)) {
-            httpServers.add(HttpServer.start(options, loop, server.getService()));
+            httpServers.add(HttpServer.start(
+                    options,
+                    loop,
+                    server.getService(),
+                    HttpThreads.chooseCount() == 0 ? Map.of() : HttpThreads.startGateways(httpGroup, loop, server)));
         }
         return httpServers.stream().map(HttpServer::getAddress).toList();
     }

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.gateway.call;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 
@@ -11,7 +12,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
  */
 public final class CheckActivity {
     /** The most edges and keys of a request that is a check. */
-    public static final int MAX_CHECK_ITEMS = 64;
+    public static final int MAX_CHECK_ITEMS = GraphService.MAX_CHECK_ITEMS;
 
     private static final long ACTIVE_NANOS = 250 * MILLISECOND;
 
@@ -23,8 +24,12 @@ public final class CheckActivity {
         checkNanos = context.getNanoTime() - ACTIVE_NANOS;
     }
 
-    public void recordCheck() {
+    public void markActive() {
         checkNanos = context.getNanoTime();
+    }
+
+    public void recordCheck() {
+        markActive();
         context.addCount(Counter.CHECKS, 1);
     }
 

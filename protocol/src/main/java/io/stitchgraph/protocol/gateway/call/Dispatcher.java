@@ -75,13 +75,13 @@ public final class Dispatcher implements GroupCaller {
     private final HedgePolicy hedges = new HedgePolicy();
     private final ReplicaSelector selector;
     private final CoalescingTask retryTask;
-    private long nextCallId;
+    private long nextCallNumber;
 
     public Dispatcher(ServerContext context) {
         this.context = context;
         selector = new ReplicaSelector(context);
         retryTask = new CoalescingTask(context, this::retryDueCalls);
-        nextCallId = context.platform().random().nextLong();
+        nextCallNumber = context.platform().random().nextLong();
         context.view()
                 .addLeaderListener(groupId -> retryNow(pending -> pending.isForLeader
                         && pending.request.groupId() == groupId
@@ -90,7 +90,8 @@ public final class Dispatcher implements GroupCaller {
 
     public void startCall(int groupId, GroupRequest groupRequest, Call call) {
         long nowNanos = context.getNanoTime();
-        var pending = new Pending(new CallRequest(nextCallId++, groupId, groupRequest), call, nowNanos);
+        var pending = new Pending(
+                new CallRequest(context.createCallId(nextCallNumber++), groupId, groupRequest), call, nowNanos);
         pendingCalls.put(pending.request.callId(), pending);
         sendAttempt(
                 pending,

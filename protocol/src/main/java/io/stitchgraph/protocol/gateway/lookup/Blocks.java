@@ -31,7 +31,7 @@ public final class Blocks {
 
     private final ServerContext context;
     private final Dispatcher dispatcher;
-    private final ReadVersions readVersions;
+    private final VersionSource readVersions;
     private final CoalescingTask fetchTask;
     private final BlockHasher hasher = new BlockHasher();
 
@@ -48,7 +48,7 @@ public final class Blocks {
 
     private boolean isFetching;
 
-    public Blocks(ServerContext context, Dispatcher dispatcher, ReadVersions readVersions) {
+    public Blocks(ServerContext context, Dispatcher dispatcher, VersionSource readVersions) {
         this.context = context;
         this.dispatcher = dispatcher;
         this.readVersions = readVersions;

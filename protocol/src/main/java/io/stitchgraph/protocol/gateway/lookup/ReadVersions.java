@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * committed anything when the round began, so the version covers every write acknowledged before that. A round serves
  * only the waiters that arrived before it began. Owned by the event loop.
  */
-public final class ReadVersions {
+public final class ReadVersions implements VersionSource {
     private static final long BASE_SPACING_NANOS = 200_000;
     private static final long MAX_SPACING_NANOS = 25 * MILLISECOND;
     /** More than 8 rounds must begin before the root counts as unavailable. */
@@ -88,14 +88,17 @@ public final class ReadVersions {
         refreshTask.runAligned(REFRESH_NANOS);
     }
 
+    @Override
     public @Nullable Confirmation getLastConfirmation() {
         return lastConfirmation;
     }
 
+    @Override
     public boolean isRootUnavailable() {
         return rootLink.isRootUnavailable();
     }
 
+    @Override
     public void confirmVersion(Waiter waiter) {
         newWaiters.add(waiter);
         roundTask.runSoon();

@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.gateway.read;
 
-import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.BulkQueue;
 import io.stitchgraph.protocol.gateway.call.CheckActivity;
@@ -10,8 +9,8 @@ import io.stitchgraph.protocol.gateway.call.MetadataBarrier;
 import io.stitchgraph.protocol.gateway.lookup.Blocks;
 import io.stitchgraph.protocol.gateway.lookup.HeavyCache;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
-import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
 import io.stitchgraph.protocol.gateway.lookup.RecentChanges;
+import io.stitchgraph.protocol.gateway.lookup.VersionSource;
 
 /** What the requests of one gateway share. */
 public record Services(
@@ -19,7 +18,7 @@ public record Services(
         EventClock clock,
         Dispatcher dispatcher,
         Lookups lookups,
-        ReadVersions readVersions,
+        VersionSource readVersions,
         MetadataBarrier metadataBarrier,
         Blocks blocks,
         HeavyCache heavyCache,
@@ -30,11 +29,10 @@ public record Services(
     /** The scans of one page of the largest component. More would only wait in the shards' queues. */
     private static final int READ_WINDOW_COST = 64 * BulkQueue.SLICE_COST;
 
-    public static Services create(ServerContext context, RootLink rootLink) {
+    public static Services create(ServerContext context, VersionSource readVersions) {
         var dispatcher = new Dispatcher(context);
         var checks = new CheckActivity(context);
         var heavyCache = new HeavyCache(context.settings().heavyThreshold());
-        var readVersions = new ReadVersions(context, rootLink);
         return new Services(
                 context,
                 new EventClock(context),

@@ -155,7 +155,7 @@ public final class Writes {
     }
 
     private void startWrite(Admission admission, Request<?> write, int itemCount, long byteCount, long timeoutMillis) {
-        long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes();
+        long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes() / context.gatewayCount();
         boolean isYielding = write instanceof SlicedRequest && services.checks().isActive();
         if (isYielding) {
             byteLimit = Math.min(byteLimit, MAX_YIELDING_KEY_BYTES);
@@ -187,6 +187,7 @@ public final class Writes {
     private long computeCostLimit(int minLimit) {
         int windowShare = context.settings().windowEntryCount()
                 / context.view().getPlacement().servers().size()
+                / context.gatewayCount()
                 / 2;
         return Math.clamp(windowShare, minLimit, MAX_COST_LIMIT);
     }

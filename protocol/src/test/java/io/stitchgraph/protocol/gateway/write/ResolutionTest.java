@@ -17,6 +17,7 @@ import io.stitchgraph.protocol.cluster.RecordingServer;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
+import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.message.WriteBatch;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ class ResolutionTest {
     private static final Summary SUMMARY = new Summary(5, 1, ShardSet.EMPTY);
 
     private final RecordingServer server = new RecordingServer(0, 3, 25, 0);
-    private final Services services = Services.create(server.context, new RootLink(server.context, _ -> {}, () -> {}));
+    private final Services services = Services.create(
+            server.context, new ReadVersions(server.context, new RootLink(server.context, _ -> {}, () -> {})));
     private final List<String> events = new ArrayList<>();
 
     @Test

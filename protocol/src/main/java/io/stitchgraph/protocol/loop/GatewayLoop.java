@@ -1,0 +1,189 @@
+package io.stitchgraph.protocol.loop;
+
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.MessageRouter;
+import io.stitchgraph.protocol.message.Messenger;
+import io.stitchgraph.protocol.message.StreamMessage;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway for checks on an event loop of its own. Its {@link ServerContext} shares nothing mutable with that of the protocol
+ * loop, which sends its messages, confirms its versions and updates its view. So other servers see one peer, and its messages
+ * share that peer's frames. Owned by its loop, except where noted.
+ */
+final class GatewayLoop implements Gateway.Administration {
+    private static final VarHandle COUNT = MethodHandles.arrayElementVarHandle(long[].class);
+
+    // Only tasks that are passed to the protocol loop may use these two.
+    private final GatewayLoops link;
+    private final ServerContext mainContext;
+
+    private final EventLoop mainLoop;
+    private final ServerContext context;
+    private final MessageRouter router = new MessageRouter();
+    private final CoalescingTask flushTask;
+    private final AtomicInteger queuedBatchCount = new AtomicInteger();
+    private List<Runnable> mainTasks = new ArrayList<>();
+    private ServerSnapshot snapshot;
+    private @Nullable Gateway gateway;
+    private boolean isApplyingSnapshot;
+    private volatile long writeCostInFlight;
+
+    /** Runs on the protocol loop, so it must not start a timer. */
+    GatewayLoop(
+            GatewayLoops link,
+            ServerContext mainContext,
+            EventLoop loop,
+            int loopIndex,
+            int gatewayCount,
+            ServerSnapshot firstSnapshot) {
+        this.link = link;
+        this.mainContext = mainContext;
+        mainLoop = mainContext.platform().loop();
+        snapshot = firstSnapshot;
+        context = new ServerContext(
+                mainContext.serverId(),
+                mainContext.platform().createForLoop(loop),
+                mainContext.settings(),
+                mainContext.partitioner(),
+                Messenger.createForwarding(mainContext.serverId(), loop, this::forwardMessage),
+                mainContext.view().createCopy(),
+                new long[Counter.values().length],
+                loopIndex,
+                gatewayCount);
+        flushTask = new CoalescingTask(context, this::flushTasks);
+        context.view().addLeaderListener(this::forwardLeader);
+    }
+
+    /** Creates the gateway at the first call, so that its timers start on its own loop. */
+    Gateway getGateway() {
+        if (gateway == null) {
+            var versions = new ForwardedVersions(
+                    context,
+                    () -> snapshot,
+                    request -> addMainTask(() -> link.confirmVersion(context.loopIndex(), request)));
+            gateway = new Gateway(context, versions, this);
+            gateway.registerHandlers(router);
+        }
+        return gateway;
+    }
+
+    /** Thread-safe. */
+    void submitBatch(ServerSnapshot newSnapshot, List<Consumer<GatewayLoop>> events) {
+        queuedBatchCount.incrementAndGet();
+        context.platform().loop().execute(() -> {
+            queuedBatchCount.decrementAndGet();
+            applySnapshot(newSnapshot);
+            events.forEach(event -> event.accept(this));
+            writeCostInFlight = getGateway().getWriteCostInFlight();
+        });
+    }
+
+    /** Thread-safe. */
+    int countQueuedBatches() {
+        return queuedBatchCount.get();
+    }
+
+    /** Returns the total of the {@link Counter} with that ordinal. Thread-safe. */
+    long readCount(int ordinal) {
+        return (long) COUNT.getOpaque(context.counters(), ordinal);
+    }
+
+    /** Thread-safe. */
+    long getWriteCostInFlight() {
+        return writeCostInFlight;
+    }
+
+    void handleMessage(int senderId, Message message) {
+        router.handleMessage(senderId, message);
+    }
+
+    void handleVersionUpdate(StreamMessage.VersionUpdate update) {
+        getGateway().handleVersionUpdate(update);
+    }
+
+    void handleDisconnect(int serverId) {
+        getGateway().handleDisconnect(serverId);
+    }
+
+    @Override
+    public boolean acceptsWrites(int shardId) {
+        return snapshot.writableShardIds().get(shardId);
+    }
+
+    @Override
+    public ServerStatus getStatus() {
+        throw createRefusal();
+    }
+
+    @Override
+    public void bootstrapServer(Callback<Integer> callback) {
+        throw createRefusal();
+    }
+
+    @Override
+    public void finalizeUpgrade(long timeoutMillis, Callback<Integer> callback) {
+        throw createRefusal();
+    }
+
+    @Override
+    public int forceVerification() {
+        throw createRefusal();
+    }
+
+    private IllegalStateException createRefusal() {
+        return new IllegalStateException("loopIndex=" + context.loopIndex() + " serves only checks");
+    }
+
+    private void applySnapshot(ServerSnapshot newSnapshot) {
+        ClusterView view = context.view();
+        long metadataVersion = view.getMetadata().version();
+        ClusterView.Snapshot previous = snapshot.view();
+        snapshot = newSnapshot;
+        isApplyingSnapshot = true;
+        view.applySnapshot(previous, newSnapshot.view());
+        isApplyingSnapshot = false;
+        if (view.getMetadata().version() != metadataVersion) {
+            getGateway().handleNewMetadata();
+        }
+    }
+
+    private void forwardMessage(int destinationId, Message message) {
+        addMainTask(() -> mainContext.send(destinationId, message));
+    }
+
+    /** Passes on a leader that a redirect has named. One from a snapshot could replace a newer one. */
+    private void forwardLeader(int groupId) {
+        if (!isApplyingSnapshot) {
+            int leaderId = context.view().getLeader(groupId);
+            addMainTask(() -> mainContext.view().setLeader(groupId, leaderId));
+        }
+    }
+
+    private void addMainTask(Runnable task) {
+        mainTasks.add(task);
+        flushTask.runSoon();
+    }
+
+    private void flushTasks() {
+        List<Runnable> tasks = mainTasks;
+        mainTasks = new ArrayList<>();
+        long latestVersion = context.view().getLatestVersion();
+        writeCostInFlight = getGateway().getWriteCostInFlight();
+        mainLoop.execute(() -> link.handleBatch(context.loopIndex(), latestVersion, tasks));
+    }
+}
