@@ -4,8 +4,11 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stitchgraph.client.CheckResult;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.GraphPath;
+import io.stitchgraph.client.NearestBan;
 import io.stitchgraph.client.Page;
 import io.stitchgraph.workload.check.WrongAnswerException;
 import io.stitchgraph.workload.search.SearchAnswer;
@@ -70,6 +73,25 @@ final class Answer {
         answer.componentId = component.componentId();
         answer.size = component.size();
         answer.bannedCount = component.bannedCount();
+        return answer;
+    }
+
+    static Answer ofCheck(CheckResult result) {
+        Search search = new Search();
+        switch (result.nearestBans().getFirst()) {
+            case NearestBan.Failure failure -> search.errorCode = failure.code().name();
+            case NearestBan.Answer(GraphPath path, long edgeVersion, long lagMillis) -> {
+                search.isFound = path.isFound();
+                search.edgeVersion = edgeVersion;
+                search.lagMillis = lagMillis;
+                search.nodes = path.nodes();
+                search.edges = path.edges().stream()
+                        .map(edge -> new Edge(edge.source(), edge.target(), edge.type()))
+                        .toList();
+            }
+        }
+        Answer answer = ofComponent(result.version(), result.components().getFirst());
+        answer.search = search;
         return answer;
     }
 

@@ -83,9 +83,6 @@ public record BenchmarkSettings(
     }
 
     public BenchmarkSettings {
-        if (load.search() != null && protocol == Protocol.CLIENT) {
-            throw new IllegalArgumentException("a search for the nearest ban needs the protocol http");
-        }
         checkMinimum("position", position, 0);
         checkMinimum("timeout in milliseconds", timeout.toMillis(), 1);
         checkMinimum("thread count", threadCount, 1);

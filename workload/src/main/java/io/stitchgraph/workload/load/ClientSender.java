@@ -54,6 +54,14 @@ final class ClientSender implements Sender {
 
     private CompletableFuture<Answer> startCall(Operation operation) {
         return switch (operation) {
+            case Operation.WriteEdges write
+            when write.search() != null ->
+                client.writeEdges(
+                                write.edges(),
+                                List.of(write.checkKey()),
+                                write.search().createOptions(),
+                                write.search().createEdgeMode())
+                        .thenApply(Answer::ofCheck);
             case Operation.WriteEdges write ->
                 client.writeEdges(write.edges(), List.of(write.checkKey()))
                         .thenApply(result -> Answer.ofComponent(

@@ -1,5 +1,8 @@
 package io.stitchgraph.workload.search;
 
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.SearchOptions;
+
 /**
  * The limits of the search for the nearest ban that accompanies each write.
  *
@@ -11,5 +14,13 @@ public record SearchLimits(int maxHops, int maxDegree, long maxLagMillis) {
             throw new IllegalArgumentException("maxHops=%d, maxDegree=%d and maxLagMillis=%d must not be negative"
                     .formatted(maxHops, maxDegree, maxLagMillis));
         }
+    }
+
+    public SearchOptions createOptions() {
+        return SearchOptions.DEFAULT.withMaxHops(maxHops).withMaxDegree(maxDegree);
+    }
+
+    public ReadMode createEdgeMode() {
+        return maxLagMillis == 0 ? ReadMode.FRESH : ReadMode.stale(maxLagMillis);
     }
 }

@@ -206,7 +206,7 @@ class BenchmarkTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "HTTP")
+    @EnumSource
     void verifiesSearchesAndCountsTheirErrorsAsMisses(Protocol testedProtocol) throws Exception {
         protocol = testedProtocol;
         BenchmarkReport report = runSearches(result -> {
