@@ -2,13 +2,25 @@ package io.stitchgraph.example;
 
 import io.stitchgraph.client.AsyncStitchgraph;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.NearestBan;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.SearchOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Records each payment's card and device, and checks the user's component in the same call. Thread-safe. */
+/** Records each payment's card and device, and searches for the nearest ban in the same call. Thread-safe. */
 public final class CheckoutService {
     public static final Duration CHECK_TIMEOUT = Duration.ofMillis(50);
+
+    /** A node with more edges is a hub, such as a shop's terminal, whose users are strangers. No path passes it. */
+    private static final SearchOptions LIMITS =
+            SearchOptions.DEFAULT.withMaxHops(4).withMaxDegree(30);
+
+    /** The search sees every ban and the payment's own edges. It need not wait for other payments' newest edges. */
+    private static final ReadMode EDGE_MODE = ReadMode.stale(2000);
+
+    private static final int MAX_DECLINED_HOPS = 2;
 
     private final AsyncStitchgraph graph;
 
@@ -25,8 +37,19 @@ public final class CheckoutService {
         List<Edge> edges = List.of(
                 new Edge(user, "card:" + payment.cardId(), "paid_with"),
                 new Edge(user, "device:" + payment.deviceId(), "used"));
-        return graph.writeEdges(edges, List.of(user))
-                .thenApply(result -> result.components().get(0).bannedCount() > 0 ? Decision.DECLINE : Decision.APPROVE)
+        return graph.writeEdges(edges, List.of(user), LIMITS, EDGE_MODE)
+                .thenApply(result -> decidePayment(result.nearestBans().get(0)))
                 .exceptionally(failure -> Decision.UNCHECKED);
+    }
+
+    /** The component's bannedCount decides nothing: hubs join most honest users into one component that has bans. */
+    private static Decision decidePayment(NearestBan nearestBan) {
+        if (!(nearestBan instanceof NearestBan.Answer answer)) {
+            return Decision.UNCHECKED;
+        }
+        if (!answer.path().isFound()) {
+            return Decision.APPROVE;
+        }
+        return answer.path().getHopCount() <= MAX_DECLINED_HOPS ? Decision.DECLINE : Decision.REVIEW;
     }
 }

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.client.AsyncStitchgraph;
+import io.stitchgraph.client.CheckResult;
 import io.stitchgraph.client.Component;
-import io.stitchgraph.client.ComponentsResult;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.ErrorCode;
+import io.stitchgraph.client.GraphPath;
+import io.stitchgraph.client.NearestBan;
+import io.stitchgraph.client.VersionedEdge;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,6 +21,7 @@ import java.io.StringReader;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -26,9 +31,10 @@ class CheckoutServiceTest {
     private final ByteArrayOutputStream output = new ByteArrayOutputStream();
 
     @Test
-    void decidesFromTheComponentAndReportsFailuresAsUnchecked() throws Exception {
-        checkPayments("1 honest c d\n2 fraudulent c d\n3 unavailable c d\n");
-        assertThat(output.toString(UTF_8).lines()).containsExactlyInAnyOrder("1 APPROVE", "2 DECLINE", "3 UNCHECKED");
+    void decidesFromTheDistanceAndReportsFailuresAsUnchecked() throws Exception {
+        checkPayments("1 honest c d\n2 fraudulent c d\n3 unavailable c d\n4 distant c d\n5 unsearched c d\n");
+        assertThat(output.toString(UTF_8).lines())
+                .containsExactlyInAnyOrder("1 APPROVE", "2 DECLINE", "3 UNCHECKED", "4 REVIEW", "5 UNCHECKED");
         assertThat(firstArguments)
                 .startsWith(
                         Duration.ofMillis(50),
@@ -65,11 +71,20 @@ class CheckoutServiceTest {
                 new PrintStream(output, true, UTF_8));
     }
 
-    private static CompletableFuture<ComponentsResult> createResult(String user) {
+    private static CompletableFuture<CheckResult> createResult(String user) {
         if (user.equals("user:unavailable")) {
             return CompletableFuture.failedFuture(new IOException("no server answers"));
         }
-        var component = new Component(user, true, false, "id", 3, user.equals("user:fraudulent") ? 1 : 0);
-        return CompletableFuture.completedFuture(new ComponentsResult(List.of(component), 1, 0));
+        List<String> nodes =
+                Collections.nCopies(user.equals("user:fraudulent") ? 3 : user.equals("user:distant") ? 4 : 0, user);
+        var edges = nodes.stream()
+                .skip(1)
+                .map(node -> new VersionedEdge(node, node, "used", 1))
+                .toList();
+        NearestBan nearestBan = user.equals("user:unsearched")
+                ? new NearestBan.Failure(ErrorCode.LIMIT_EXCEEDED, "too many nodes")
+                : new NearestBan.Answer(new GraphPath(nodes, edges, 1), 1, 0);
+        var giant = new Component(user, true, false, "id", 1_000_000, 500);
+        return CompletableFuture.completedFuture(new CheckResult(List.of(giant), List.of(nearestBan), 1, List.of()));
     }
 }

@@ -1,10 +1,10 @@
 package io.stitchgraph.tools;
 
 import io.stitchgraph.client.Component;
+import io.stitchgraph.client.GraphPath;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.workload.graph.GraphParameters;
-import io.stitchgraph.workload.graph.PlantedComponent;
 import io.stitchgraph.workload.graph.Slice;
 import io.stitchgraph.workload.graph.SyntheticGraph;
 import io.stitchgraph.workload.graph.TrafficProfile;
@@ -18,6 +18,7 @@ import io.stitchgraph.workload.report.BenchmarkReport;
 import io.stitchgraph.workload.report.Measure;
 import io.stitchgraph.workload.report.ReportPrinter;
 import io.stitchgraph.workload.report.StepReport;
+import io.stitchgraph.workload.search.SearchLimits;
 import io.stitchgraph.workload.verify.Verifier;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -28,9 +29,10 @@ import java.util.Locale;
 
 /** What the demo does with an empty cluster. Every printed figure is measured or read from the cluster. */
 final class DemoScenario {
-    private static final GraphParameters PARAMETERS = TrafficProfile.DEFAULT.createParameters(1, "demo");
-    private static final long MIN_PRELOAD_EDGES = 200_000;
-    private static final int MIN_RING_EDGES = 16;
+    private static final GraphParameters PARAMETERS = TrafficProfile.HUBS.createParameters(1, "demo");
+    private static final SearchLimits LIMITS = new SearchLimits(4, 30, 2000);
+    private static final long PRELOAD_EDGES = 300_000;
+    private static final long SCORED_EDGES = 25_000;
     private static final int EDGE_RATE_PER_CORE = 500;
     private static final int MAX_EDGE_RATE = 10_000;
     private static final Duration WARMUP = Duration.ofSeconds(8);
@@ -47,57 +49,46 @@ final class DemoScenario {
         this.output = output;
     }
 
-    /** Returns the key of a card in a ring that closed during the load. Throws if any answer is wrong. */
+    /** Returns the key of a flagged account of a ring in the giant. Throws if any answer is wrong. */
     String run() throws IOException, InterruptedException {
-        // The preload ends just before the payment that closes a ring, so that the load always closes one.
-        long closingPosition = findRingClosure(Slice.WHOLE.countPayments(MIN_PRELOAD_EDGES));
-        long preloadEdgeCount = Slice.WHOLE.countTotalEdges(closingPosition);
-        PlantedComponent ring =
-                graph.getGrowth(graph.countMerges(closingPosition)).component();
-        String cardKey = graph.getKeyCodec().formatKey(ring.getNode(ring.splitIndex() + 1));
         try (StitchgraphClient client =
                 new StitchgraphClient(access.createClientOptions().setTimeout(VerifyCommand.TIMEOUT))) {
-            output.printf("%n2. Loading payments that link accounts to cards, devices and addresses%n");
+            output.printf("%n2. Loading payments that link accounts to cards, devices, addresses and carrier IPs%n");
             BenchmarkReport.Transfer preload =
-                    runBenchmark(0, preloadEdgeCount, Duration.ZERO).preload();
+                    runBenchmark(0, PRELOAD_EDGES, Duration.ZERO).preload();
             output.printf(Locale.ROOT, "   %,d edges in %.1f s%n", preload.itemCount(), preload.seconds());
-            long loadedVersion = client.readComponent(cardKey, ReadMode.FRESH).version();
+            long loadedVersion = client.readVersion();
 
-            runFraudChecks(preloadEdgeCount);
-            printRing(client, cardKey, loadedVersion);
+            output.printf("%n3. Checking the next payments with two rules%n");
+            var comparison = new RuleComparison(client, graph, LIMITS.createOptions());
+            comparison.checkPayments(
+                    Slice.WHOLE.countPayments(PRELOAD_EDGES), Slice.WHOLE.countPayments(PRELOAD_EDGES + SCORED_EDGES));
+            comparison.printScores(output);
+            GraphPath path = comparison.getLongestRingPath();
+            printPath(client, path);
+
+            runFraudChecks(PRELOAD_EDGES + SCORED_EDGES);
 
             output.printf(
-                    "%n5. Recomputing every component from an export, and comparing it with the cluster's answers%n");
+                    "%n6. Recomputing every component from an export, and comparing it with the cluster's answers%n");
             verifyVersion(client, ReadMode.pinned(loadedVersion));
             verifyVersion(client, ReadMode.FRESH);
-        }
-        return cardKey;
-    }
-
-    /** Returns the position of the first payment from startPosition on that joins the two halves of a ring. */
-    private long findRingClosure(long startPosition) {
-        for (long position = startPosition; ; position++) {
-            long mergeIndex = graph.countMerges(position);
-            SyntheticGraph.Growth growth = graph.getGrowth(mergeIndex);
-            PlantedComponent component = growth.component();
-            if (graph.countMerges(position + 1) > mergeIndex
-                    && component.kind() == PlantedComponent.Kind.RING
-                    && growth.firstStep() + growth.stepCount() == component.stepCount()
-                    && component.stepCount() >= MIN_RING_EDGES) {
-                return position;
-            }
+            return path.nodes().getFirst();
         }
     }
 
     private void runFraudChecks(long position) throws IOException, InterruptedException {
         output.printf(
                 Locale.ROOT,
-                "%n3. Streaming %,d edges/s for %d s. Each payment's write also asks: is this linked to a banned account?%n",
+                "%n5. Streaming %,d edges/s for %d s. Each payment's write also searches for the nearest ban.%n",
                 edgeRate,
                 WARMUP.plus(DURATION).toSeconds());
         BenchmarkReport report = runBenchmark(position, 0, DURATION);
         StepReport step = report.steps().getFirst();
-        new ReportPrinter(output).printLatencies(step, List.of(Measure.WRITE_CHECK, Measure.READ, Measure.LISTING));
+        new ReportPrinter(output)
+                .printLatencies(
+                        step,
+                        List.of(Measure.WRITE_CHECK, Measure.WRITE_CHECK_NEAR_BAN, Measure.READ, Measure.LISTING));
         output.printf(
                 Locale.ROOT,
                 "   %,d answers checked, %,d wrong. The JVMs are still warming up; bin/benchmark measures speed.%n",
@@ -105,22 +96,17 @@ final class DemoScenario {
                 report.answers().wrongCount());
     }
 
-    private void printRing(StitchgraphClient client, String cardKey, long loadedVersion) {
-        output.printf("%n4. One of those payments closed a fraud ring around %s%n", cardKey);
-        long latestVersion = client.readComponent(cardKey, ReadMode.FRESH).version();
-        for (long version : new long[] {loadedVersion, latestVersion}) {
-            Component component =
-                    client.readComponent(cardKey, ReadMode.pinned(version)).component();
-            output.printf(
-                    Locale.ROOT,
-                    "   version %6d: its component has %2d nodes, %d banned -> %s%n",
-                    version,
-                    component.size(),
-                    component.bannedCount(),
-                    component.bannedCount() == 0 ? "accept" : "DECLINE");
-        }
-        client.listMembers(cardKey, true, ReadMode.pinned(latestVersion))
-                .forEachRemaining(key -> output.printf("   banned member: %s%n", key));
+    private void printPath(StitchgraphClient client, GraphPath path) {
+        Component component =
+                client.readComponent(path.nodes().getFirst(), ReadMode.FRESH).component();
+        output.printf(
+                Locale.ROOT,
+                "%n4. Why %s was flagged, in a component of %,d nodes with %,d bans%n",
+                component.node(),
+                component.size(),
+                component.bannedCount());
+        path.edges().forEach(edge -> output.printf("   %s %s %s%n", edge.source(), edge.type(), edge.target()));
+        output.printf("   %s is banned%n", path.nodes().getLast());
     }
 
     private void verifyVersion(StitchgraphClient client, ReadMode mode) {
@@ -137,7 +123,7 @@ final class DemoScenario {
                 position,
                 new BenchmarkSettings.Preload(preloadEdgeCount, 1000, 8),
                 new BenchmarkSettings.Load(
-                        List.of((double) edgeRate), 1, WARMUP, duration, null, 0, 7.5, 10, false, false, null),
+                        List.of((double) edgeRate), 1, WARMUP, duration, null, 0, 7.5, 10, false, false, LIMITS),
                 Duration.ofSeconds(10),
                 1,
                 192,

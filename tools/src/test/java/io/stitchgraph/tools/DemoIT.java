@@ -14,14 +14,17 @@ import org.junit.jupiter.api.Timeout;
 class DemoIT {
     @Test
     @Timeout(600)
-    void declinesTheRingAndRemovesTheCluster() {
+    void comparesTheRulesAndRemovesTheCluster() {
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output);
         assertThat(ToolsMain.createCommandLine().setOut(writer).setErr(writer).execute("demo"))
                 .as("%s", output)
                 .isZero();
         assertThat(output.toString())
-                .containsSubsequence(" 0 wrong", "-> accept", "-> DECLINE", " 0 differences", " 0 differences");
+                .containsSubsequence(" is banned", " 0 wrong", " 0 differences", " 0 differences")
+                .as("the share flagged, the precision and the recall")
+                .containsPattern("Any ban in the component +[5-7]\\d\\.\\d% +\\d\\.\\d% +[5-9]\\d\\.\\d%")
+                .containsPattern("degree at most 30 +[0-4]\\.\\d% +[3-9]\\d\\.\\d% +[4-9]\\d\\.\\d%");
 
         Matcher directory = Pattern.compile("every shard, in (.+)").matcher(output.toString());
         assertThat(directory.find()).isTrue();

@@ -36,7 +36,7 @@ class PackageIT {
         Path temporaryDirectory = Files.createDirectory(path.resolve("temporary files"));
         var demo = new ProcessBuilder(launcher, "demo").directory(path.toFile());
         demo.environment().put("TMPDIR", temporaryDirectory.toString());
-        assertThat(runProcess(demo)).contains("banned member", temporaryDirectory + "/stitchgraph-demo-");
+        assertThat(runProcess(demo)).contains(" is banned", temporaryDirectory + "/stitchgraph-demo-");
     }
 
     @Test

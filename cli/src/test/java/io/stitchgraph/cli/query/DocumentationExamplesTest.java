@@ -68,6 +68,7 @@ class DocumentationExamplesTest {
         for (String page : List.of(
                 "README.md",
                 "docs/client.md",
+                "docs/modelling.md",
                 "docs/cli.md",
                 "docs/import.md",
                 "docs/backup.md",
