@@ -22,6 +22,18 @@
       <groupId>io.stitchgraph</groupId>
       <artifactId>stitchgraph-example</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-http</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <!-- target/lib receives the three executable jars and every jar that their manifests name. -->

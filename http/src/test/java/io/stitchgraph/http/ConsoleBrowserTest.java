@@ -2,220 +2,270 @@ package io.stitchgraph.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.stitchgraph.core.BanChange;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.NearestBan;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.ServerStatus.State;
-import java.io.File;
 import java.net.URLEncoder;
-import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
-import org.openqa.selenium.logging.LogEntry;
-import org.openqa.selenium.logging.LogType;
 
-/** Drives the console in headless Chromium. Skipped unless chromium and chromedriver are on the PATH. */
+/** Drives the console against a fake service, whose searches find nothing. ConsoleIT uses real servers. */
 @Tag("slow")
 class ConsoleBrowserTest {
-    private static ChromeDriver browser;
+    @AutoClose
+    private static Browser browser;
 
     @AutoClose
     private TestServer server = new TestServer();
 
     @BeforeAll
     static void startBrowser() {
-        Optional<File> chromium = findExecutable("chromium");
-        Optional<File> driver = findExecutable("chromedriver");
-        assumeTrue(chromium.isPresent() && driver.isPresent(), "chromium and chromedriver must be on the PATH");
-        var options = new ChromeOptions()
-                .setBinary(chromium.get())
-                .addArguments(
-                        "--headless",
-                        "--window-size=1400,900",
-                        "--disable-gpu",
-                        "--disable-quic",
-                        "--no-first-run",
-                        "--disable-background-networking",
-                        "--disable-component-update",
-                        "--disable-sync");
-        if (System.getProperty("user.name").equals("root")) {
-            options.addArguments("--no-sandbox"); // Chromium's sandbox refuses to start as root.
-        }
-        browser = new ChromeDriver(
-                new ChromeDriverService.Builder()
-                        .usingDriverExecutable(driver.get())
-                        .build(),
-                options);
-        browser.manage().timeouts().implicitlyWait(Duration.ofSeconds(30));
+        browser = new Browser();
     }
 
-    @AfterAll
-    static void stopBrowser() {
-        if (browser != null) {
-            browser.quit();
-        }
+    @BeforeEach
+    void useLaptopScreen() {
+        browser.setViewport(1366, 768);
     }
 
-    /** Script errors and policy violations are logged. So are refused requests, which tests cause on purpose. */
     @AfterEach
     void checkBrowserLog() {
-        browser.get("about:blank");
-        assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
-                .extracting(LogEntry::getMessage)
-                .allMatch(message -> message.contains("/v1/") || message.contains("[DOM]"));
+        browser.checkLog();
     }
 
     @Test
-    void drawsAComponentStepsThroughItsChangesAndBans() throws Exception {
+    void stepsThroughEdgesAndALiftedBanWhileTheGraphMovesOn() throws Exception {
         RawClient client = server.connect();
         client.post("/v1/edges", "{'edges':[{'source':'account:1','target':'card:9','type':'paid_with'}]}");
         client.post("/v1/edges", "{'edges':[{'source':'other:1','target':'other:2'}]}");
+        client.post("/v1/bans", "{'nodes':['account:1'],'banned':true}");
+        client.post("/v1/bans", "{'nodes':['account:1'],'banned':false,'basedOnVersion':3}");
         client.post("/v1/edges", "{'edges':[{'source':'account:1','target':'device:4','type':'used'}]}");
-        client.post("/v1/edges", "{'edges':[{'source':'other:1','target':'other:3'}]}");
         openPage("");
-        browser.findElement(By.id("search-key")).sendKeys("card:9", Keys.ENTER);
-        waitForTexts(".node text", "card:9", "account:1", "device:4");
-        waitForTexts(".link text", "paid_with", "used");
+        searchKey("card:9");
+        browser.waitForTexts(".node", "card:9", "account:1", "device:4");
+        browser.waitForTexts(".link text", "paid_with", "used");
+        assertThat(browser.findElement("#permalink").getDomAttribute("href")).isEqualTo("?node=card%3A9&version=5");
 
-        click("#earlier");
-        waitForTexts(".node text", "card:9", "account:1");
-        assertThat(browser.getCurrentUrl()).endsWith("?node=card%3A9&version=2");
-        assertThat(browser.findElement(By.id("ban")).isEnabled()).isFalse();
-        click("#later");
-        waitForTexts("#past-notice", "This is the graph as of version 3. The latest version is 4.");
-        click("#latest");
-        waitForTexts("#past-notice");
+        browser.click("#earlier");
+        browser.waitForTexts(".node", "card:9", "account:1");
+        assertThat(browser.findElement("#ban").isEnabled()).isFalse();
+        browser.click("#earlier");
+        browser.waitForTexts(".node.banned", "account:1");
+        browser.click("#earlier");
+        browser.waitForTexts("#past-notice", "This is the graph as of version 1. The latest version is 5.");
 
-        click("#members li:first-child button");
-        click("#ban");
-        click("dialog .primary");
-        waitForTexts(".node.banned text", "account:1");
-        waitForTexts("#verdict", "1 banned member");
-        click(".node.banned .body");
-        click("#ban");
-        click("dialog .primary");
-        waitForTexts("#verdict", "No banned members");
-        assertThat(server.service.banChanges).extracting(BanChange::banned).containsExactly(true, false);
+        client.post("/v1/edges", "{'edges':[{'source':'card:9','target':'account:2'}]}");
+        for (int version = 3; version <= 5; version++) {
+            browser.click("#later");
+            browser.waitForTexts(
+                    "#past-notice", "This is the graph as of version " + version + ". The latest version is 6.");
+        }
+        browser.click("#latest");
+        browser.waitForTexts("#past-notice");
     }
 
     @Test
-    void stepsAcrossSkippedVersions() throws Exception {
-        RawClient client = server.connect();
-        client.post("/v1/edges", "{'edges':[{'source':'account:1','target':'card:9'}]}");
-        client.post("/v1/edges", "{'edges':[{'source':'account:1','target':'device:4'}]}");
-        server.service.gapStart = server.service.version;
-        server.service.gapEnd = 1L << 45;
-        server.service.version = server.service.gapEnd;
-        client.post("/v1/edges", "{'edges':[{'source':'other:1','target':'other:2'}]}");
+    void keepsTheSelectionThePageAndTheFilterAcrossABanAndAReload() throws Exception {
+        server.addStar("card:9", 120);
         openPage("?node=card:9");
-        waitForTexts(".node text", "card:9", "account:1", "device:4");
+        browser.click("#next-page");
+        browser.waitForTexts("#member-range", "51–100 of 121");
+        String key = browser.readTexts("#members .key").getFirst();
+        browser.click("#members li:first-child button");
+        browser.click("#ban");
+        browser.click("dialog .primary");
+        browser.waitForTexts("#selected-key, #ban, #member-range", key, "Unban", "51–100 of 121");
+        browser.click("#banned-only");
+        browser.waitForTexts("#members .key", key);
 
-        click("#earlier");
+        browser.driver.navigate().refresh();
 
-        waitForTexts(".node text", "card:9", "account:1");
+        browser.waitForTexts("#selected-key, #ban, #members .key", key, "Unban", key);
+        browser.click("#ban");
+        browser.click("dialog .primary");
+        browser.waitForTexts("#verdict", "No ban in the component");
+        assertThat(server.service.banChanges).allMatch(change -> new String(change.node(), UTF_8).equals(key));
+        browser.click("#action-result button");
+        browser.waitForTexts("#action-result");
+    }
+
+    @Test
+    void collapsesAHubAndRevealsItsBannedNeighborsFirst() throws Exception {
+        server.addStar("ip:1", 2000);
+        server.connect().post("/v1/bans", "{'nodes':['account:777'],'banned':true}");
+        openPage("?node=account:5");
+        browser.waitForTexts(".node", "account:5", "ip:1");
+        browser.waitForTexts(".hub .status", "1,000+ edges");
+
+        browser.click(".node.hub");
+        browser.click("#count");
+        browser.waitForTexts("#degree", "2,000 edges");
+        assertThat(browser.readTexts(".node")).hasSize(2);
+        browser.click("#expand");
+        browser.waitForTexts(".node.banned", "account:777");
+        browser.driver.navigate().refresh();
+        browser.waitForTexts(".node.banned", "account:777");
+        browser.click("#collapse");
+        browser.waitForTexts(".node", "account:5", "ip:1");
+    }
+
+    @Test
+    void expandsANodeByKeyboardWithoutOverlappingOrCuttingLabels() throws Exception {
+        server.addStar("device:" + "0123456789".repeat(9) + "-end", 25);
+        openPage("?node=account:0");
+        browser.waitForTexts(".node .status", "", "+24");
+
+        browser.findElement(".node:not(.root)").sendKeys(Keys.ENTER);
+
+        browser.waitForTexts(".node.selected .status", "+9");
+        assertThat(browser.driver.switchTo().activeElement()).isEqualTo(browser.findElement(".node.selected"));
+        assertThat(browser.readTexts(".node.selected .id").getFirst())
+                .startsWith("0123")
+                .endsWith("-end");
+        assertThat(browser.driver.executeScript("""
+                const boxes = [...document.querySelectorAll('#drawing text')].map(text => text.getBoundingClientRect());
+                return boxes.filter(a => boxes.some(b => a !== b
+                    && a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom)).length""")).isEqualTo(0L);
+    }
+
+    @Test
+    void reportsAFailedSearchAsUnknownAndRetries() throws Exception {
+        server.addStar("card:9", 1);
+        server.connect().post("/v1/bans", "{'nodes':['account:0'],'banned':true}");
+        NearestBan answer = server.service.searchOutcome;
+        server.service.searchOutcome = new NearestBan.Failure(ErrorCode.LIMIT_EXCEEDED, "too many nodes");
+
+        openPage("?node=card:9");
+
+        browser.waitForTexts("#verdict, .node", "Distance to a ban unknown", "card:9", "account:0");
+        browser.waitForTextContaining("#path", "Lower the hop limit");
+        server.service.searchOutcome = answer;
+        browser.click("#path button");
+        browser.waitForTexts("#verdict", "No ban within 4 hops");
+    }
+
+    @Test
+    void discardsASlowAnswerForThePreviousKey() throws Exception {
+        server.addStar("card:9", 1);
+        server.service.isHolding = true;
+        openPage("?node=card:9");
+        Runnable slowRead = server.takeHeldCallback();
+        server.service.isHolding = false;
+        assertThat(browser.findElement("body").getDomAttribute("aria-busy")).isEqualTo("true");
+
+        searchKey("card:0");
+        browser.waitForTexts("#verdict", "No such node at version 1");
+        slowRead.run();
+
+        browser.waitUntilIdle();
+        browser.waitForTexts("#node-key, #verdict, .node", "card:0", "No such node at version 1");
+    }
+
+    @Test
+    void keepsTheControlsForAnImpossibleVersionOrLimit() throws Exception {
+        server.addStar("card:9", 1);
+        server.service.gapStart = 1;
+        server.service.gapEnd = 100;
+        openPage("?node=card:9&version=50");
+        browser.waitForTextContaining("#error", "INVALID_ARGUMENT");
+        browser.click("#latest");
+        browser.waitForTexts("#error, .node", "card:9", "account:0");
+
+        openPage("?node=card:9&maxHops=99");
+        browser.waitForTextContaining("#error", "maxHops=99");
+        browser.submitText("#max-hops", "1");
+        browser.waitForTexts("#error, .node", "card:9", "account:0");
     }
 
     @Test
     void rendersMarkupInKeysAndTypesAsText() throws Exception {
         String key = "<img src=x>:<b>&amp;";
-        server.connect()
-                .post("/v1/edges", "{'edges':[{'source':'" + key + "','target':'" + key + "','type':'<i>x</i>'}]}");
+        server.connect().post("/v1/edges", "{'edges':[{'source':'" + key + "','target':'a','type':'<i>x</i>'}]}");
 
         openPage("?node=" + URLEncoder.encode(key, UTF_8));
 
-        waitForTexts("#node-key, .node text, #members .key", key, key, key);
-        waitForTexts(".link text", "<i>x</i>");
-        waitForTexts("main img, main b, main i");
-    }
-
-    @Test
-    void marksAPartialDrawingAndPagesTheMembers() throws Exception {
-        server.addStar("hub:1", 2000);
-        server.connect().post("/v1/bans", "{'nodes':['account:1999'],'banned':true}");
-
-        openPage("?node=hub:1");
-        waitForTexts("#member-range", "1–50 of 2,001");
-        assertThat(readTexts("#partial-notice").getFirst())
-                .startsWith("Partial drawing: only the first 500 edges, with 501 of 2,001 nodes.");
-        click("#next-page");
-        waitForTexts("#member-range", "51–100 of 2,001");
-        click("#previous-page");
-        waitForTexts("#member-range", "1–50 of 2,001");
-        click("#banned-only");
-        waitForTexts("#members .key", "account:1999");
+        browser.waitForTexts("#node-key, .node, #members .key", key, key, "a", key, "a");
+        browser.waitForTexts(".link text", "<i>x</i>");
+        browser.waitForTexts("main img, main b, main i");
     }
 
     @Test
     void showsARefusalInsteadOfAnEarlierAnswer() throws Exception {
         openPage("?node=card:0&version=0");
-        waitForTexts("#verdict", "No such node at version 0");
+        browser.waitForTexts("#verdict", "No such node at version 0");
 
         server.service.failure = ErrorCode.UNAVAILABLE;
-        click("#latest");
+        browser.click("#latest");
 
-        waitForTexts("#error", "UNAVAILABLE: injected failure of shard 7");
-        waitForTexts("#verdict");
-        assertThat(browser.getTitle()).isEqualTo("Stitchgraph");
+        browser.waitForTexts("#error", "UNAVAILABLE: injected failure of shard 7");
+        browser.waitForTexts("#verdict .badge, #path");
+        assertThat(browser.driver.getTitle()).isEqualTo("Stitchgraph");
     }
 
     @Test
-    void clearsTheFilterWhoseListingFailed() throws Exception {
+    void replacesTheMembersByTheFailureOfTheirListing() throws Exception {
         server.addStar("card:9", 1);
         openPage("?node=card:9");
-        waitForTexts("#member-range", "1–2 of 2");
+        browser.waitForTexts("#member-range", "1–2 of 2");
+        browser.waitUntilIdle();
 
         server.service.failure = ErrorCode.UNAVAILABLE;
-        click("#banned-only");
+        browser.click("#banned-only");
 
-        waitForTexts("#error", "UNAVAILABLE: injected failure of shard 7");
-        assertThat(browser.findElement(By.id("banned-only")).isSelected()).isFalse();
+        browser.waitForTexts("#members span", "UNAVAILABLE: injected failure of shard 7");
+        server.service.failure = null;
+        browser.click("#members button");
+        browser.waitForTexts("#members span, #member-range", "None");
     }
 
     @Test
     void readsAgainWhenRestoredFromTheBrowsersCache() throws Exception {
         server.addStar("card:9", 1);
         openPage("?node=card:9");
-        waitForTexts("#verdict", "No banned members");
+        browser.waitForTexts("#verdict", "No ban in the component");
         server.connect().post("/v1/bans", "{'nodes':['card:9'],'banned':true}");
 
-        browser.executeScript("window.dispatchEvent(new PageTransitionEvent('pageshow', {persisted: true}))");
+        browser.driver.executeScript("window.dispatchEvent(new PageTransitionEvent('pageshow', {persisted: true}))");
 
-        waitForTexts("#verdict", "1 banned member");
+        browser.waitForTexts("#ban", "Unban");
     }
 
     @Test
-    void asksForATokenAndShowsTheCluster() throws Exception {
+    void asksForATokenAndKeepsItAfterAMistypedOne() throws Exception {
         server.close();
         server = TestServer.startWithTokens(null);
         server.addStar("hub:1", 1);
 
         openPage("cluster.html");
-        browser.findElement(By.id("token")).sendKeys("read-token", Keys.ENTER);
-        waitForTexts("#groups td:nth-child(2)", "server 1", "server 0", "none");
-        waitForTexts("#groups td:last-child", "–", "0", "1");
+        browser.findElement("#token").sendKeys("read-token", Keys.ENTER);
+        browser.waitForTexts("#groups td:nth-child(2)", "server 1", "server 0", "none");
+        browser.waitForTexts("#groups td:last-child", "–", "0", "1");
 
         openPage("?node=hub:1");
-        waitForTexts("#ban", "Ban");
-        click("#ban");
-        click("dialog .primary");
-        browser.findElement(By.id("token")).sendKeys("write-token", Keys.ENTER);
-        waitForTexts("#verdict", "1 banned member");
+        browser.waitForTexts("#ban", "Ban");
+        browser.click("#ban");
+        browser.click("dialog .primary");
+        browser.submitText("#token", "mistyped-token");
+        browser.waitForTextContaining("dialog p", "token is not valid");
+        browser.click("dialog button[type=button]");
+        browser.waitForTextContaining("#action-result", "was not confirmed");
+        browser.click("#latest");
+        browser.waitForTexts("dialog, #ban", "Ban");
+        browser.click("#ban");
+        browser.click("dialog .primary");
+        browser.findElement("#token").sendKeys("write-token", Keys.ENTER);
+        browser.waitForTexts("#ban", "Unban");
     }
 
     @Test
@@ -223,11 +273,11 @@ class ConsoleBrowserTest {
         server.addStar("card:9", 1);
         openPage("");
         searchKey(" card:9\u00a0 ");
-        waitForTexts("#node-key", "card:9");
-        assertThat(browser.getCurrentUrl()).endsWith("?node=card%3A9");
-        click("#ban");
-        click("dialog .primary");
-        waitForTexts("#verdict", "1 banned member");
+        browser.waitForTexts("#node-key", "card:9");
+        assertThat(browser.driver.getCurrentUrl()).endsWith("?node=card%3A9");
+        browser.click("#ban");
+        browser.click("dialog .primary");
+        browser.waitForTexts("#ban", "Unban");
         assertThat(server.service.banChanges)
                 .extracting(change -> new String(change.node(), UTF_8))
                 .containsExactly("card:9");
@@ -241,45 +291,55 @@ class ConsoleBrowserTest {
                         "{'edges':[{'source':'card:9','target':'card:8 '},{'source':'card:9 ','target':'a'}]}");
         openPage("");
         searchKey("card:8 ");
-        waitForTexts("#node-key, #other-key", "card:8 ");
+        browser.waitForTexts("#node-key, #other-key", "card:8 ");
         searchKey("card:9 ");
-        waitForTexts("#node-key, #other-key", "card:9", "“card:9 ”");
-        click("#other-key");
-        waitForTexts("#node-key, #other-key", "card:9 ", "“card:9”");
+        browser.waitForTexts("#node-key, #other-key", "card:9", "“card:9 ”");
+        browser.click("#other-key");
+        browser.waitForTexts("#node-key, #other-key", "card:9 ", "“card:9”");
     }
 
     @Test
     void warnsThatBanningAnAbsentNodeCreatesIt() throws Exception {
         openPage("?node=card:0");
-        waitForTexts("#verdict", "No such node at version 0");
-        click("#ban");
-        waitForTexts("dialog h1, dialog .primary", "This node does not exist", "Create and ban");
-        click("dialog .primary");
-        waitForTexts("#ban-result", "The ban of “card:0” created a new node at version 1.");
+        browser.waitForTexts("#verdict", "No such node at version 0");
+        browser.click("#ban");
+        browser.waitForTexts("dialog h1, dialog .primary", "This node does not exist", "Create and ban");
+        browser.click("dialog .primary");
+        browser.waitForTexts("#action-result span", "The ban of “card:0” created a new node at version 1.");
     }
 
     @Test
     void reportsAPendingBanAfterTheMemberListChanged() throws Exception {
         Runnable ban = startHeldBan();
-        click("#banned-only");
-        waitForTexts("#member-range", "None");
-        assertThat(browser.findElement(By.id("ban")).isEnabled()).isFalse();
+        browser.click("#banned-only");
+        browser.waitForTexts("#member-range", "None");
+        assertThat(browser.findElement("#ban").isEnabled()).isFalse();
         ban.run();
-        waitForTexts("#ban-result, #verdict", "The ban of “card:9” is in effect at version 2.", "1 banned member");
+        browser.waitForTexts(
+                "#verdict, #action-result span",
+                "No ban within 4 hops",
+                "The ban of “card:9” is in effect at version 2.");
     }
 
     @Test
-    void keepsTheFailureOfAPendingBanVisible() throws Exception {
+    void keepsTheFailureOfAPendingBanInViewOnANarrowScreen() throws Exception {
+        browser.setViewport(375, 667);
         Runnable ban = startHeldBan();
-        click("#banned-only");
-        waitForTexts("#member-range", "None");
+        browser.click("#banned-only");
+        browser.waitForTexts("#member-range", "None");
         server.service.failure = ErrorCode.UNAVAILABLE;
         ban.run();
-        TestServer.waitUntil(() -> !readTexts("#ban-result.bad").isEmpty());
+        TestServer.waitUntil(() -> !browser.readTexts("#action-result.bad").isEmpty());
         server.service.failure = null;
-        click("#banned-only");
-        waitForTexts("#member-range", "1–2 of 2");
-        assertThat(readTexts("#ban-result")).singleElement().asString().contains("was not confirmed", "UNAVAILABLE");
+        browser.click("#banned-only");
+        browser.waitForTexts("#member-range", "1–2 of 2");
+        assertThat(browser.readTexts("#action-result span"))
+                .singleElement()
+                .asString()
+                .contains("was not confirmed", "UNAVAILABLE");
+        assertThat(browser.driver.executeScript("""
+                const box = document.getElementById('action-result').getBoundingClientRect();
+                return box.top >= 0 && box.bottom <= innerHeight && document.documentElement.scrollWidth <= innerWidth""")).isEqualTo(true);
     }
 
     @Test
@@ -290,112 +350,98 @@ class ConsoleBrowserTest {
                         "/v1/bans",
                         "{'nodes':['card:9'],'banned':false,'basedOnVersion':" + server.service.version + "}");
         ban.run();
-        waitForTexts(
-                "#ban-result, #verdict",
-                "The ban of “card:9” was skipped, because a newer request unbanned it.",
-                "No banned members");
+        browser.waitForTexts(
+                "#verdict, #action-result span",
+                "No ban in the component",
+                "The ban of “card:9” was skipped, because a newer request unbanned it.");
     }
 
     @Test
     void skipsBanAfterUnbanThatPageHasNotShown() throws Exception {
         server.connect().post("/v1/edges", "{'edges':[{'source':'account:9','target':'card:9'}]}");
         openPage("?node=card:9");
-        waitForTexts("#verdict", "No banned members");
-        click("#ban");
+        browser.waitForTexts("#verdict", "No ban in the component");
+        browser.click("#ban");
         server.connect()
                 .post(
                         "/v1/bans",
                         "{'nodes':['card:9'],'banned':false,'basedOnVersion':" + server.service.version + "}");
-        click("dialog .primary");
-        waitForTexts("#ban-result", "The ban of “card:9” was skipped, because a newer request unbanned it.");
+        browser.click("dialog .primary");
+        browser.waitForTexts(
+                "#action-result span", "The ban of “card:9” was skipped, because a newer request unbanned it.");
     }
 
     @Test
     void showsDownServersAndWaitingReplicas() throws Exception {
         openPage("cluster.html");
-        waitForTexts("#servers .good, #problems p", "up", "up", "up");
+        browser.waitForTexts("#servers .good, #problems p", "up", "up", "up");
 
         server.service.serverStates = Map.of(0, State.UP, 1, State.UP, 2, State.DOWN);
         server.service.isReady = false;
 
-        waitForTexts(
+        browser.waitForTexts(
                 "#problems p",
                 "Server 2 is down: it is stopped, hung or cut off.",
                 "Not ready on this server (shard 1): waiting for a leader");
-        waitForTexts("#servers .bad", "down");
-        assertThat(readTexts("#summary .bad")).contains("2 of 3");
+        browser.waitForTexts("#servers .bad", "down");
+        assertThat(browser.readTexts("#summary .bad")).contains("2 of 3");
+    }
+
+    @Test
+    void keepsTheFocusAcrossARefreshAndLinksTheLargestComponents() throws Exception {
+        server.addStar("card:9", 1);
+        openPage("cluster.html");
+        browser.waitForTexts("#service", "The cluster refuses the checks that need: shard 1.");
+        browser.driver.executeScript("arguments[0].focus()", browser.findElement("#largest a"));
+        server.service.version = 777;
+        browser.waitForTextContaining("#summary dd", "777");
+
+        browser.driver.switchTo().activeElement().sendKeys(Keys.ENTER);
+
+        browser.waitForTexts(".node", "account:0", "card:9");
     }
 
     @Test
     void showsARestoreInProgress() throws Exception {
         server.service.restore = new RestoreStatus(7, "shard 1 is missing", List.of(18L), "a1");
         openPage("cluster.html");
-        waitForTexts("#problems .bad", "A restore is in progress: shard 1 is missing");
+        browser.waitForTexts("#problems .bad", "A restore is in progress: shard 1 is missing");
     }
 
     @Test
     void hidesTheLastStatusOfAServerThatHangs() throws Exception {
         openPage("cluster.html");
-        waitForTexts("#servers .good", "up", "up", "up");
+        browser.waitForTexts("#servers .good", "up", "up", "up");
         var resumption = new CompletableFuture<Void>();
         server.service.heldCallbacks.add(resumption::join);
         server.takeHeldCallback().run();
         try {
-            waitForTexts("#error, .badge", "The server did not answer.");
+            browser.waitForTexts("#error, .badge", "The server did not answer.");
         } finally {
             resumption.complete(null);
         }
-        waitForTexts("#error, #servers .good", "up", "up", "up");
+        browser.waitForTexts("#error, #servers .good", "up", "up", "up");
     }
 
     /** Confirms a ban of card:9 in the console, and returns the task that lets the service apply it. */
     private Runnable startHeldBan() throws Exception {
         server.addStar("card:9", 1);
         openPage("?node=card:9");
-        waitForTexts("#verdict", "No banned members");
-        click("#ban");
+        browser.waitForTexts("#verdict", "No ban in the component");
+        browser.click("#ban");
         server.service.isHolding = true;
-        click("dialog .primary");
+        browser.click("dialog .primary");
         Runnable ban = server.takeHeldCallback();
         server.service.isHolding = false;
-        waitForTexts("#ban-result", "The ban of “card:9” is pending.");
+        browser.waitForTexts("#action-result span", "The ban of “card:9” is pending.");
         return ban;
     }
 
     private static void searchKey(String key) {
-        browser.findElement(By.id("search-key")).clear();
-        browser.findElement(By.id("search-key")).sendKeys(key, Keys.ENTER);
+        browser.submitText("#search-key", key);
     }
 
     private void openPage(String suffix) {
-        browser.get("http://127.0.0.1:" + server.getPort() + "/console/" + suffix);
-    }
-
-    private static void click(String selector) throws Exception {
-        TestServer.waitUntil(() -> !"true".equals(browser.executeScript("return document.body.ariaBusy")));
-        browser.findElement(By.cssSelector(selector)).click();
-    }
-
-    private static void waitForTexts(String selector, String... expectedTexts) throws Exception {
-        try {
-            TestServer.waitUntil(() -> readTexts(selector).equals(List.of(expectedTexts)));
-        } catch (AssertionError _) {
-            assertThat(readTexts(selector)).as(selector).containsExactly(expectedTexts);
-        }
-    }
-
-    /** Returns the text of each visible match. */
-    private static List<String> readTexts(String selector) {
-        Object texts = browser.executeScript(
-                "return [...document.querySelectorAll(arguments[0])].filter(e => e.checkVisibility()).map(e => e.textContent)",
-                selector);
-        return ((List<?>) texts).stream().map(String::valueOf).toList();
-    }
-
-    private static Optional<File> findExecutable(String name) {
-        return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-                .map(directory -> new File(directory, name))
-                .filter(File::canExecute)
-                .findFirst();
+        browser.driver.get("http://127.0.0.1:" + server.getPort() + "/console/" + suffix);
     }
 }

@@ -6,14 +6,58 @@ const TOKEN_STORAGE_KEY = "stitchgraph-token";
 /** Longer than the server's own timeout of 5 s, so it expires only if the server hangs. */
 const RESPONSE_TIMEOUT_MILLIS = 10_000;
 
+/** An error response. code is that of the API, such as "UNAVAILABLE". */
+export class ApiError extends Error {
+  constructor({ code, message }) {
+    super(`${code}: ${message}`);
+    this.code = code;
+  }
+}
+
 /** The user declined to enter a token. */
-export class AccessError extends Error {}
+export class AccessError extends ApiError {}
 
 let openTokenPrompt = null;
 
-/** Sends a GET, or a POST if body is given. Resolves to the response's JSON, or rejects with the server's message. */
-export async function callApi(path, parameters = {}, body = undefined, timeoutMillis = RESPONSE_TIMEOUT_MILLIS) {
-  const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
+/**
+ * Sends a GET, or a POST if options has a body. Resolves to the response's JSON, or rejects with the server's message.
+ * An entered token replaces the stored one only after the server has accepted it.
+ */
+export async function callApi(path, parameters = {}, options = {}) {
+  let enteredToken = null;
+  for (;;) {
+    const token = enteredToken ?? sessionStorage.getItem(TOKEN_STORAGE_KEY);
+    const { status, result } = await sendRequest(path, parameters, options, token);
+    if (status !== 401 && (status !== 403 || !token)) {
+      if (enteredToken) sessionStorage.setItem(TOKEN_STORAGE_KEY, enteredToken);
+      if (status >= 300) throw new ApiError(result.error);
+      return result;
+    }
+    openTokenPrompt ??= promptForToken(token ? `Refused: ${result.error.message}.` : "This cluster requires a token.");
+    enteredToken = await openTokenPrompt;
+    if (enteredToken === null) throw new AccessError(result.error);
+  }
+}
+
+/** Reads up to limit items of a listing. A page can be shorter than its limit, so this follows cursors. */
+export async function listItems(path, field, start, limit, signal) {
+  let page = await callApi(path, { ...start, limit }, { signal });
+  let items = page[field];
+  while (items.length < limit && page.nextCursor !== null) {
+    page = await callApi(path, { cursor: page.nextCursor, limit: limit - items.length }, { signal });
+    items = items.concat(page[field]);
+  }
+  return { items, nextCursor: page.nextCursor };
+}
+
+/** Resolves to the subset of keys that is banned at version. */
+export async function findBannedKeys(keys, version, signal) {
+  if (keys.length === 0) return new Set();
+  const { components } = await callApi("components", { version }, { body: { nodes: keys }, signal });
+  return new Set(components.filter((node) => node.banned).map((node) => node.node));
+}
+
+async function sendRequest(path, parameters, { body, signal, timeoutMillis = RESPONSE_TIMEOUT_MILLIS }, token) {
   const response = await fetch(`../v1/${path}?${new URLSearchParams(parameters)}`, {
     method: body ? "POST" : "GET",
     headers: {
@@ -22,45 +66,18 @@ export async function callApi(path, parameters = {}, body = undefined, timeoutMi
     },
     body: JSON.stringify(body),
     cache: "no-store",
-    signal: AbortSignal.timeout(timeoutMillis),
+    signal: AbortSignal.any([AbortSignal.timeout(timeoutMillis), ...(signal ? [signal] : [])]),
   }).catch(() => {
     throw new Error("The server did not answer.");
   });
-  const result = await response.json().catch(() => {
-    throw new Error(`The response with HTTP status ${response.status} is not complete JSON.`);
-  });
-  if (response.ok) return result;
-  if (response.status === 401 || (response.status === 403 && token)) {
-    openTokenPrompt ??= promptForToken(token ? `Refused: ${result.error.message}.` : "This cluster requires a token.");
-    if (await openTokenPrompt) return callApi(path, parameters, body, timeoutMillis);
-    throw new AccessError(`${result.error.code}: ${result.error.message}`);
+  const result = await response.json().catch(() => null);
+  if (result === null || (!response.ok && !result.error?.code)) {
+    throw new Error(`The response with HTTP status ${response.status} is not a complete answer of the API.`);
   }
-  throw new Error(`${result.error.code}: ${result.error.message}`);
+  return { status: response.status, result };
 }
 
-/** Reads up to limit items of a listing. A page can be shorter than its limit, so this follows cursors. */
-export async function listItems(path, field, start, limit) {
-  let page = await callApi(path, { ...start, limit });
-  const items = page[field];
-  while (items.length < limit && page.nextCursor !== null) {
-    page = await callApi(path, { cursor: page.nextCursor, limit: limit - items.length });
-    items.push(...page[field]);
-  }
-  return { items, nextCursor: page.nextCursor };
-}
-
-/** Resolves to the subset of keys that is banned at version. */
-export async function findBannedKeys(keys, version) {
-  if (keys.length === 0) return new Set();
-  const { components } = await callApi("components", { version }, { nodes: keys });
-  return new Set(components.filter((node) => node.banned).map((node) => node.node));
-}
-
-/** Bans or unbans key, unless an opposite request takes effect after basedOnVersion. Resolves to the response. */
-export function changeBan(key, banned, basedOnVersion) {
-  return callApi("bans", {}, { nodes: [key], banned, basedOnVersion });
-}
-
+/** Resolves to the token, or to null if the user cancels. */
 async function promptForToken(reason) {
   const input = createElement("input", {
     id: "token",
@@ -72,7 +89,6 @@ async function promptForToken(reason) {
   });
   const explanation = createElement("p", {}, `${reason} The token stays in this tab until you close it.`);
   const isConfirmed = await showDialog("Enter a token", [explanation, input], "Continue");
-  if (isConfirmed) sessionStorage.setItem(TOKEN_STORAGE_KEY, input.value.trim());
   openTokenPrompt = null;
-  return isConfirmed;
+  return isConfirmed ? input.value.trim() : null;
 }

@@ -1,24 +1,24 @@
 // The cluster page: this server's view from /v1/status, refreshed periodically.
 import { AccessError, callApi } from "./api.js";
-import { createBadge, createElement, formatNumber, getElement, renderStatistics, setNotice } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  formatNumber,
+  getElement,
+  renderStatistics,
+  renderTable,
+  setNotice,
+  updateChildren,
+} from "./dom.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
+const PROBE_TIMEOUT_MILLIS = 1000;
 const ROOT_GROUP_ID = 4096;
 const STATUS_TIMEOUT_MILLIS = 3000;
 const SEVERITY_BY_STATE = { up: "good", down: "bad", unknown: "warning" };
 
-/** columns maps each heading to a function that returns the cell of an item. */
-function renderTable(id, items, columns) {
-  const createCell = (value) => createElement("td", {}, typeof value === "number" ? formatNumber(value) : value);
-  const headings = Object.keys(columns).map((heading) => createElement("th", { scope: "col" }, heading));
-  const rows = items.map((item) =>
-    createElement("tr", {}, ...Object.values(columns).map((getValue) => createCell(getValue(item)))),
-  );
-  getElement(id).replaceChildren(
-    createElement("thead", {}, createElement("tr", {}, ...headings)),
-    createElement("tbody", {}, ...rows),
-  );
-}
+/** The other servers of the last status. */
+let otherServers = [];
 
 function createServerLink({ url }) {
   return /^https?:\/\//.test(url)
@@ -52,8 +52,8 @@ function renderProblems(status) {
   for (const id of listIds("down")) problems.push(["bad", `Server ${id} is down: it is stopped, hung or cut off.`]);
   if (listIds("unknown").length > 0) {
     problems.push([
-      "warning",
-      `This server is cut off, and does not know the state of: ${listIds("unknown").join(", ")}.`,
+      "bad",
+      `This server has no news of the servers ${listIds("unknown").join(", ")}. Either they are down, or it is cut off: follow their links to find out.`,
     ]);
   }
   const waitingReplicas = status.replicas.filter((replica) => replica.waitReason !== null);
@@ -62,15 +62,38 @@ function renderProblems(status) {
     problems.push(["warning", `Not ready on this server (${names.join(", ")}): ${reason}`]);
   }
   const notices = problems.map(([severity, text]) => createElement("p", { className: `notice ${severity}` }, text));
-  getElement("problems").replaceChildren(...notices);
+  updateChildren(getElement("problems"), notices);
   getElement("problems").hidden = notices.length === 0;
 }
 
-function renderStatus(status) {
+/** Returns [severity, text]. probeError is null if a fresh read has just succeeded. */
+function assessService(status, groups, probeError) {
+  if (probeError) return ["bad", `This server does not serve checks. A fresh read failed: ${probeError.message}`];
+  const upIds = status.servers.filter((server) => server.state === "up").map((server) => server.id);
+  const stoppedGroups = groups.filter(
+    ({ id, leader, replicas }) =>
+      leader === null ||
+      2 * replicas.filter((serverId) => upIds.includes(serverId)).length <= replicas.length ||
+      status.replicas.some((replica) => replica.groupId === id && replica.waitReason?.startsWith("suspended")),
+  );
+  if (stoppedGroups.length > 0) {
+    const names = stoppedGroups.map((group) => formatGroupName(group.id)).join(", ");
+    return ["bad", `The cluster refuses the checks that need: ${names}.`];
+  }
+  if (status.writeRefusal) return ["bad", "The cluster serves reads, but refuses writes and their checks."];
+  return upIds.length < status.servers.length
+    ? ["warning", "The cluster serves checks, but not all of its servers are up."]
+    : ["good", "The cluster serves checks."];
+}
+
+function renderStatus(status, probeError) {
   const groups = [{ ...status.root, id: ROOT_GROUP_ID }, ...status.shards];
   const localReplicas = new Map(status.replicas.map((replica) => [replica.groupId, replica]));
   const leaderCount = groups.filter((group) => group.leader !== null).length;
   const upCount = status.servers.filter((server) => server.state === "up").length;
+  const [severity, text] = assessService(status, groups, probeError);
+  getElement("service").className = `notice wide ${severity}`;
+  updateChildren(getElement("service"), [new Text(text)]);
   renderProblems(status);
   getElement("viewpoint").textContent = `As seen by server ${status.serverId} at ${new Date().toLocaleTimeString()}`;
   renderStatistics("summary", {
@@ -105,7 +128,8 @@ function renderStatus(status) {
       localReplicas.has(group.id) ? Math.max(0, status.version - localReplicas.get(group.id).version) : "–",
   });
   renderTable("largest", status.graph.largestComponents, {
-    Component: (component) => component.componentId,
+    Component: ({ componentId }) =>
+      createElement("a", { href: `./?${new URLSearchParams({ component: componentId })}` }, componentId),
     Size: (component) => component.size,
     "Share of nodes": (component) =>
       `${((100 * component.size) / Math.max(component.size, status.graph.nodeCount)).toFixed(1)}%`,
@@ -118,13 +142,35 @@ function renderStatus(status) {
   getElement("cluster").hidden = false;
 }
 
+/** A server's status does not prove that it reaches the root's majority, but a fresh read does. Resolves to its error. */
+async function probeFreshRead() {
+  const options = { body: { nodes: [] }, timeoutMillis: STATUS_TIMEOUT_MILLIS };
+  try {
+    await callApi("components", { timeoutMillis: PROBE_TIMEOUT_MILLIS }, options);
+    return null;
+  } catch (error) {
+    return error;
+  }
+}
+
+/** The last status would show this server as up, so only its links to the other servers stay. */
+function renderFailure(error) {
+  setNotice("error", error.message);
+  getElement("cluster").hidden = true;
+  const links = otherServers.map((server) => createElement("li", {}, createServerLink(server)));
+  updateChildren(getElement("other-server-links"), links);
+  getElement("other-servers").hidden = links.length === 0;
+}
+
 async function refreshStatus() {
   try {
-    renderStatus(await callApi("status", {}, undefined, STATUS_TIMEOUT_MILLIS));
+    const status = await callApi("status", {}, { timeoutMillis: STATUS_TIMEOUT_MILLIS });
+    otherServers = status.servers.filter((server) => server.id !== status.serverId);
+    renderStatus(status, await probeFreshRead());
     setNotice("error", "");
+    getElement("other-servers").hidden = true;
   } catch (error) {
-    setNotice("error", error.message);
-    getElement("cluster").hidden = true; // The previous status would show this server as up.
+    renderFailure(error);
     if (error instanceof AccessError) return;
   }
   setTimeout(refreshStatus, REFRESH_INTERVAL_MILLIS);

@@ -23,23 +23,67 @@ export function formatCount(count, noun) {
   return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+/** node has the edges that were read of it, and isComplete if those are all. */
+export function formatDegree({ edges, isComplete }) {
+  return isComplete ? formatCount(edges.length, "edge") : `${formatNumber(edges.length)}+ edges`;
+}
+
+export function createFailureNotice(message, onRetry) {
+  const retry = createElement("button", { onclick: onRetry }, "Retry");
+  return createElement(
+    "p",
+    { className: "notice bad failure", role: "alert" },
+    createElement("span", {}, message),
+    retry,
+  );
+}
+
+/** Like replaceChildren, but keeps the elements that are unchanged, and so their focus and their selected text. */
+export function updateChildren(parent, children) {
+  for (const [index, child] of children.entries()) {
+    const current = parent.childNodes[index];
+    if (current === undefined) {
+      parent.append(child);
+    } else if (current.cloneNode().isEqualNode(child.cloneNode())) {
+      updateChildren(current, [...child.childNodes]);
+    } else {
+      current.replaceWith(child);
+    }
+  }
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+/** columns maps each heading to a function that returns the cell of an item. */
+export function renderTable(id, items, columns) {
+  const createCell = (value) => createElement("td", {}, typeof value === "number" ? formatNumber(value) : value);
+  const headings = Object.keys(columns).map((heading) => createElement("th", { scope: "col" }, heading));
+  const rows = items.map((item) =>
+    createElement("tr", {}, ...Object.values(columns).map((getValue) => createCell(getValue(item)))),
+  );
+  updateChildren(getElement(id), [
+    createElement("thead", {}, createElement("tr", {}, ...headings)),
+    createElement("tbody", {}, ...rows),
+  ]);
+}
+
 /** Shows text in the element, or hides the element if text is empty. */
 export function setNotice(id, text) {
   Object.assign(getElement(id), { textContent: text, hidden: !text });
 }
 
 export function renderStatistics(id, valuesByLabel) {
-  getElement(id).replaceChildren(
-    ...Object.entries(valuesByLabel).map(([label, value]) =>
+  updateChildren(
+    getElement(id),
+    Object.entries(valuesByLabel).map(([label, value]) =>
       createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)),
     ),
   );
 }
 
 /** Shows a modal dialog and resolves to true if the user confirms it. */
-export function showDialog(title, content, confirmLabel) {
+export function showDialog(title, content, confirmLabel, confirmClass = "") {
   const cancel = createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
-  const confirm = createElement("button", { className: "primary", value: "confirm" }, confirmLabel);
+  const confirm = createElement("button", { className: `primary ${confirmClass}`, value: "confirm" }, confirmLabel);
   const form = createElement(
     "form",
     { method: "dialog" },
