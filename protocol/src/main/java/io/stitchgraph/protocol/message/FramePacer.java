@@ -6,7 +6,9 @@ package io.stitchgraph.protocol.message;
  * on a network that is fast despite the load. journal/link-pacing.md has the measurements. Owned by the event loop.
  */
 final class FramePacer {
-    private static final long BUDGET_FRAMES_PER_SECOND = 9500;
+    /** A saturated small machine sends only about 6,000, because its latency grows until it does. */
+    private static final long BUDGET_FRAMES_PER_SECOND = 4000;
+
     private static final long WINDOW_NANOS = 10_000_000;
     private static final long MAX_INTERVAL_NANOS = 5_000_000;
 

@@ -36,7 +36,7 @@ class PacingTest {
     void keepsNearTheBudgetAndDeliversEveryMessageInOrder() {
         messenger.setRoundTripNanos(ROUND_TRIP_NANOS);
 
-        assertThat(sendForOneSecond(PEER_COUNT)).isBetween(8000L, 10_500L);
+        assertThat(sendForOneSecond(PEER_COUNT)).isBetween(3500L, 5000L);
 
         server.runForMillis(ROUND_TRIP_NANOS / 1_000_000);
         List<Long> roundIds = new ArrayList<>();
@@ -51,7 +51,7 @@ class PacingTest {
     void holdsNothingBelowTheBudget() {
         messenger.setRoundTripNanos(ROUND_TRIP_NANOS);
 
-        assertThat(sendForOneSecond(4)).isEqualTo(4 * TASKS_PER_SECOND);
+        assertThat(sendForOneSecond(1)).isEqualTo(TASKS_PER_SECOND);
     }
 
     @Test
