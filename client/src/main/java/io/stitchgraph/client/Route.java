@@ -16,6 +16,11 @@ record Route(
         @Nullable Endpoint server,
         @Nullable ServerAffinity affinity,
         @Nullable HedgeDelay hedgeDelay) {
+    /** Returns true for a small write of edges. */
+    boolean isEdgeCheck() {
+        return isWrite && hedgeDelay != null;
+    }
+
     /** Returns null unless the call is a check. */
     @Nullable
     CallWindow findWindow(Endpoint endpoint) {

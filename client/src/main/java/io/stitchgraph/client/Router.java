@@ -68,11 +68,10 @@ final class Router {
     }
 
     private @Nullable Endpoint findBest(View current, Route route, Predicate<Endpoint> isExcluded) {
-        ShardMap.Shard shard = current.shardMap() == null || route.key() == null
-                ? null
-                : current.shardMap().findShard(route.key());
-        if (shard != null) {
-            Endpoint leader = shard.leader();
+        ShardMap shardMap = current.shardMap();
+        ShardMap.Shard shard = shardMap == null || route.key() == null ? null : shardMap.findShard(route.key());
+        if (shardMap != null && shard != null) {
+            Endpoint leader = route.isEdgeCheck() ? shardMap.selectLogLeader(shard) : shard.leader();
             if (route.isWrite()
                     && leader != null
                     && getRank(current, leader) == BEST_RANK

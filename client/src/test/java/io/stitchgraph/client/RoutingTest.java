@@ -54,6 +54,21 @@ class RoutingTest extends StreamFixture {
     }
 
     @Test
+    void evensOutWritesAmongLeadersOfUnequalShardCounts() {
+        List<StubStreamServer> servers = startCluster(4);
+        Routing.Builder routing = createRouting(servers).clearShards();
+        IntStream.of(1, 1, 1, 1, 2, 3).forEach(id -> routing.addShardsBuilder().setLeader(id));
+        publishRouting(servers, routing);
+        StitchgraphClient client = createUnhedgedClient(servers.get(0));
+
+        IntStream.range(0, 1500).forEach(index -> client.writeEdges(List.of(new Edge("account:" + index, "b"))));
+
+        assertThat(servers.subList(0, 3))
+                .allSatisfy(server -> assertThat(server.requests.size()).isBetween(390, 610));
+        assertThat(servers.get(3).requests).isEmpty();
+    }
+
+    @Test
     void routesByMostFrequentSource() {
         var write = new Operations.WriteEdges<>(
                 List.of(new Edge("x", "a"), new Edge("y", "b"), new Edge("y", "c")),

@@ -2,8 +2,8 @@ package io.stitchgraph.protocol.message;
 
 /**
  * Chooses the interval between a server's frames on one link. It is 0 while the server sends few frames, and grows while
- * it sends more than its budget. It never exceeds the round trip, so pacing at most doubles a hop, and costs next to nothing
- * on a network that is fast despite the load. journal/link-pacing.md has the measurements. Owned by the event loop.
+ * it sends more than its budget. It never exceeds the round trip, so pacing at most doubles a hop.
+ * journal/link-pacing.md has the measurements. Owned by the event loop.
  */
 final class FramePacer {
     /** A saturated small machine sends only about 6,000, because its latency grows until it does. */
@@ -11,6 +11,9 @@ final class FramePacer {
 
     private static final long WINDOW_NANOS = 10_000_000;
     private static final long MAX_INTERVAL_NANOS = 5_000_000;
+
+    /** On a faster network frames are cheap, and pacing would only delay reads. */
+    private static final long MIN_ROUND_TRIP_NANOS = 1_000_000;
 
     /** A shorter interval would cost more in timers than it saves in frames. */
     private static final long MIN_INTERVAL_NANOS = 100_000;
@@ -25,7 +28,7 @@ final class FramePacer {
     }
 
     void setRoundTripNanos(long roundTripNanos) {
-        maxIntervalNanos = Math.min(roundTripNanos, MAX_INTERVAL_NANOS);
+        maxIntervalNanos = roundTripNanos < MIN_ROUND_TRIP_NANOS ? 0 : Math.min(roundTripNanos, MAX_INTERVAL_NANOS);
     }
 
     void countFrame() {

@@ -36,7 +36,9 @@ class PacingTest {
     void keepsNearTheBudgetAndDeliversEveryMessageInOrder() {
         messenger.setRoundTripNanos(ROUND_TRIP_NANOS);
 
-        assertThat(sendForOneSecond(PEER_COUNT)).isBetween(3500L, 5000L);
+        sendForOneSecond(PEER_COUNT);
+
+        assertThat(sendForOneSecond(PEER_COUNT)).isBetween(3500L, 4500L);
 
         server.runForMillis(ROUND_TRIP_NANOS / 1_000_000);
         List<Long> roundIds = new ArrayList<>();
@@ -44,7 +46,7 @@ class PacingTest {
                 .filter(sent -> sent.receiverId() == PEER_COUNT)
                 .forEach(sent -> roundIds.add(sent.message().roundId()));
         assertThat(roundIds)
-                .isEqualTo(LongStream.range(0, TASKS_PER_SECOND).boxed().toList());
+                .isEqualTo(LongStream.range(0, 2 * TASKS_PER_SECOND).boxed().toList());
     }
 
     @Test
@@ -56,7 +58,7 @@ class PacingTest {
 
     @Test
     void holdsNothingOnAFastNetwork() {
-        messenger.setRoundTripNanos(50_000);
+        messenger.setRoundTripNanos(900_000);
 
         assertThat(sendForOneSecond(PEER_COUNT)).isEqualTo(PEER_COUNT * TASKS_PER_SECOND);
     }
