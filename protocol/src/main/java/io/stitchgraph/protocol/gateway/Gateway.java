@@ -125,6 +125,10 @@ public final class Gateway implements GraphService {
         scans = new Admission(context, "listings");
     }
 
+    public Searches getSearches() {
+        return searches;
+    }
+
     public StageCalls getStageCalls() {
         return stageCalls;
     }

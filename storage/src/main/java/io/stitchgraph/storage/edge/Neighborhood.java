@@ -1,5 +1,7 @@
 package io.stitchgraph.storage.edge;
 
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 
@@ -25,6 +27,16 @@ public record Neighborhood(long degree, ByteReader entries, byte[] nextPosition)
                 .writeVarint(maxDegree == NO_MAX_DEGREE ? 0 : maxDegree + 1)
                 .writeVarint(pageBytes)
                 .writeBytes(position);
+    }
+
+    /** Returns the position from which the neighborhood of the source of edge begins with edge, if that is stored. */
+    public static byte[] createPosition(Edge edge, Partitioner partitioner) {
+        var record = new ByteWriter();
+        edge.encode(record);
+        var bound = new EdgeView();
+        bound.parseRecord(new ByteReader(record.toByteArray()));
+        bound.updateSortKey(partitioner);
+        return Positions.encodePosition(bound);
     }
 
     public static Neighborhood decode(ByteReader reader) {

@@ -15,6 +15,8 @@ import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.message.StreamMessage;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Admits the searches of one gateway. Those of checks have a limit of their own. Owned by the event loop. */
 public final class Searches {
@@ -47,6 +49,12 @@ public final class Searches {
     public void findPath(PathQuery query, ReadMode mode, long timeoutMillis, Callback<PathResult> callback) {
         services.gateway().context().addCount(Counter.SEARCHES, 1);
         pathReads.startRequest(new PathRead(services, query, mode, callback), 1, MAX_PATH_READ_COUNT, timeoutMillis);
+    }
+
+    /** Runs body with a reader of version, which the root must have committed, until body passes its result. */
+    public <T> void readGraph(
+            long version, long timeoutMillis, BiConsumer<GraphReader, Consumer<T>> body, Callback<T> callback) {
+        pathReads.startRequest(new GraphRead<>(services, version, body, callback), 1, Long.MAX_VALUE, timeoutMillis);
     }
 
     /** Returns the callback for a write of edges and checkKeys that starts now, which adds the searches to its result. */

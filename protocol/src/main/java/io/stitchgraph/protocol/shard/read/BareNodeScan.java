@@ -5,27 +5,28 @@ import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.LabeledNode;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Slice;
-import io.stitchgraph.core.StoredSummary;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.label.LabelIndex;
-import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.edge.EdgeStore;
-import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
+import io.stitchgraph.storage.edge.Neighborhood;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the nodes among one slice of a shard's that no other line of an export names. Such a node is alone in its
- * component, whose home is then its own shard, and has neither a ban change nor a self loop. Owned by the event loop.
+ * component, and has neither a ban change nor a self loop. The component's home is then its own shard, unless a removal
+ * has isolated it. Owned by the event loop.
  */
 final class BareNodeScan {
+    private static final byte[] START = {};
+
     private final EdgeStore edgeStore;
     private final long version;
     private final Consumer<@Nullable Slice<BareNode>> callback;
-    private final Map<ByteBuffer, BareNode> candidates = new LinkedHashMap<>();
     private byte @Nullable [] nextPosition;
 
     /** callback receives null if the edge store cannot answer. */
@@ -38,57 +39,50 @@ final class BareNodeScan {
     void start(LabelIndex index, byte[] position) {
         Slice<LabeledNode> nodes = index.listNodes(version, position, EdgeStore.MAX_SOURCE_COUNT);
         nextPosition = nodes.nextPosition();
-        for (LabeledNode node : nodes.items()) {
-            StoredSummary summary = Labels.getHomeShard(node.label()) == index.getShardId()
-                    ? index.findSummary(node.label(), version)
-                    : null;
-            if (summary instanceof Summary counts
-                    && counts.size() == 1
-                    && index.findLastBanChanges(node.key(), version).equals(BanDecision.NONE)) {
-                candidates.put(
-                        ByteBuffer.wrap(node.key()), new BareNode(node.key(), findFirstVersion(index, node.label())));
-            }
-        }
-        dropSelfLoops();
+        dropNodesWithEdges(nodes.items().stream()
+                .filter(node -> mayBeAlone(index, node)
+                        && index.findLastBanChanges(node.key(), version).equals(BanDecision.NONE))
+                .map(node -> new BareNode(node.key(), index.findFirstVersion(node.key(), version)))
+                .toList());
     }
 
-    private long findFirstVersion(LabelIndex index, long label) {
-        long low = 1;
-        long high = version;
-        while (low < high) {
-            long middle = (low + high) >>> 1;
-            if (index.findSummary(label, middle) == null) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+    private boolean mayBeAlone(LabelIndex index, LabeledNode node) {
+        if (Labels.getHomeShard(node.label()) == index.getShardId()) {
+            return index.findSummary(node.label(), version) instanceof Summary summary && summary.size() == 1;
         }
-        return low;
+        return edgeStore.getLastRemovalVersion() > index.findFirstVersion(node.key(), version)
+                && index.listMembers(node.label(), version, false, START, 2)
+                                .items()
+                                .size()
+                        < 2;
     }
 
-    private void dropSelfLoops() {
+    private void dropNodesWithEdges(List<BareNode> candidates) {
         if (candidates.isEmpty()) {
             callback.accept(new Slice<>(List.of(), nextPosition));
             return;
         }
-        List<byte[]> keys = candidates.values().stream().map(BareNode::key).toList();
-        readEdges(keys, new byte[0]);
-    }
-
-    private void readEdges(List<byte[]> keys, byte[] position) {
-        edgeStore.readEdges(keys, version, position, GroupRequest.Scan.MAX_LIMIT, edges -> {
-            if (edges == null) {
-                callback.accept(null);
-                return;
-            }
-            edges.items()
-                    .forEach(edge ->
-                            candidates.remove(ByteBuffer.wrap(edge.edge().source())));
-            if (edges.nextPosition() == null) {
-                callback.accept(new Slice<>(List.copyOf(candidates.values()), nextPosition));
-            } else {
-                readEdges(keys, edges.nextPosition());
-            }
-        });
+        var requests = new ByteWriter();
+        candidates.forEach(
+                node -> Neighborhood.writeRequest(node.key(), /* maxDegree= */ 0, /* pageBytes= */ 0, START, requests));
+        edgeStore.readNeighborhoods(
+                new ByteReader(requests.toByteArray()),
+                version,
+                /* isUrgent= */ false,
+                Integer.MAX_VALUE,
+                results -> {
+                    if (results == null) {
+                        callback.accept(null);
+                        return;
+                    }
+                    var reader = new ByteReader(results.toByteArray());
+                    List<BareNode> bareNodes = new ArrayList<>();
+                    for (BareNode candidate : candidates) {
+                        if (Neighborhood.decode(reader).degree() == 0) {
+                            bareNodes.add(candidate);
+                        }
+                    }
+                    callback.accept(new Slice<>(bareNodes, nextPosition));
+                });
     }
 }

@@ -1,0 +1,158 @@
+package io.stitchgraph.protocol.removal.local;
+
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.gateway.search.GraphReader;
+import io.stitchgraph.protocol.gateway.upload.StageCalls;
+import io.stitchgraph.protocol.removal.plan.RemovalPlanner;
+import io.stitchgraph.protocol.removal.plan.RemovalSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans and stages the removal of listed edges and nodes with a {@link SplitSearch}, on the coordinator alone. Its time
+ * follows the parts that are detached, and not the size of the graph. Owned by the event loop.
+ */
+public final class LocalRemoval implements RemovalPlanner {
+    private static final int MAX_KNOWN_NODE_COUNT = 250_000;
+    private static final int MAX_CHANGE_COUNT = 30_000;
+
+    /** An estimate of the heap that the search needs for a node. */
+    private static final int KNOWN_NODE_BYTES = 256;
+
+    private static final long READ_TIMEOUT_MILLIS = 60_000;
+
+    private final ServerContext context;
+    private final Gateway gateway;
+    private final MatchingEdges matches;
+    private final SplitSearch search;
+    private final SplitSearch.Limits limits;
+    private final int attemptNumber;
+    private final Runnable onTooLarge;
+    private final Consumer<String> onFailure;
+    private final int[] chunkCounts;
+    private int[] labelCounts = {};
+    private @Nullable SplitStager stager;
+    private boolean isClosed;
+
+    /**
+     * @param removals each rule must list edges or nodes
+     * @param attemptNumber a later attempt reserves more spare labels
+     * @param onTooLarge replaces a call's result if the removal needs the full planner. A round has twice the limits of the
+     *     first plan, so the attempt after one that fails there finds that out before it reserves.
+     * @param onFailure replaces a call's result if the attempt cannot go on
+     */
+    public LocalRemoval(
+            ServerContext context,
+            Gateway gateway,
+            RemovalSet removals,
+            int attemptNumber,
+            Runnable onTooLarge,
+            Consumer<String> onFailure) {
+        this.context = context;
+        this.gateway = gateway;
+        this.attemptNumber = attemptNumber;
+        this.onTooLarge = onTooLarge;
+        this.onFailure = onFailure;
+        matches = new MatchingEdges(context.partitioner(), removals.rules());
+        search = new SplitSearch(matches, removals.removesIsolatedNodes());
+        long nodeBudget = context.platform().memory().getBudget().getSearchBytes() / 4 / KNOWN_NODE_BYTES;
+        limits = new SplitSearch.Limits((int) Math.min(MAX_KNOWN_NODE_COUNT, nodeBudget), MAX_CHANGE_COUNT);
+        chunkCounts = new int[context.settings().shardCount()];
+    }
+
+    /** A count keeps no node, so it has no limit. */
+    @Override
+    public void countEdges(long version, Consumer<long[]> next) {
+        this.<long[]>readGraph(
+                version,
+                (reader, onDone) -> PendingCalls.runStep(
+                        pending -> matches.findEnds(reader, Long.MAX_VALUE, pending, _ -> {}),
+                        () -> onDone.accept(matches.countByRule())),
+                next);
+    }
+
+    @Override
+    public void planRemoval(long version, Consumer<int[]> next) {
+        findPlan(version, limits, plan -> {
+            labelCounts = SplitStager.countLabels(plan, context.partitioner(), attemptNumber);
+            next.accept(labelCounts);
+        });
+    }
+
+    @Override
+    public void runRound(
+            StageCalls.Reservation reservation, long version, List<Long> rankedLabels, Consumer<Round> next) {
+        if (stager == null) {
+            stager = new SplitStager(context.partitioner(), reservation.firstSequences(), labelCounts);
+        }
+        SplitStager current = stager;
+        var roundLimits = new SplitSearch.Limits(2 * limits.maxKnownNodeCount(), 2 * limits.maxChangeCount());
+        findPlan(version, roundLimits, plan -> {
+            SplitStager.Result staged = current.stagePlan(plan);
+            if (staged == null) {
+                onFailure.accept("new writes have used up its spare labels");
+                return;
+            }
+            PendingCalls.runStep(
+                    pending -> appendChunks(reservation.stageId(), staged.chunks(), pending),
+                    () -> next.accept(new Round(chunkCounts.clone(), staged.changes(), matches.countByRule())));
+        });
+    }
+
+    /** The size of a search is unknown until it ends. */
+    @Override
+    public double getProgress() {
+        return 0;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+
+    private void findPlan(long version, SplitSearch.Limits planLimits, Consumer<SplitPlan> next) {
+        this.<Optional<SplitPlan>>readGraph(
+                version,
+                (reader, onDone) ->
+                        search.findPlan(reader, planLimits, plan -> onDone.accept(Optional.ofNullable(plan))),
+                plan -> plan.ifPresentOrElse(next, onTooLarge));
+    }
+
+    private <T> void readGraph(long version, BiConsumer<GraphReader, Consumer<T>> body, Consumer<T> next) {
+        gateway.getSearches().readGraph(version, READ_TIMEOUT_MILLIS, body, createCallback(next));
+    }
+
+    private void appendChunks(long stageId, List<List<byte[]>> chunks, PendingCalls pending) {
+        for (int shardId = 0; shardId < chunkCounts.length; shardId++) {
+            int firstIndex = chunkCounts[shardId];
+            chunkCounts[shardId] += chunks.get(shardId).size();
+            gateway.getStageCalls()
+                    .appendChunks(
+                            stageId,
+                            shardId,
+                            firstIndex,
+                            chunks.get(shardId),
+                            () -> isClosed,
+                            createCallback(pending.addCall(_ -> {})));
+        }
+    }
+
+    private <T> Callback<T> createCallback(Consumer<T> onSuccess) {
+        return Callback.create(
+                value -> {
+                    if (!isClosed) {
+                        onSuccess.accept(value);
+                    }
+                },
+                (_, message) -> {
+                    if (!isClosed) {
+                        onFailure.accept(message);
+                    }
+                });
+    }
+}

@@ -1,0 +1,21 @@
+package io.stitchgraph.protocol.removal.local;
+
+import java.util.List;
+
+/**
+ * What a removal would change in the labels of one version.
+ *
+ * @param removedKeys the listed nodes that exist, and the isolated ones that the request removes
+ * @param detachedParts the components that need new labels
+ * @param remainders one for each live label that has a listed node or a matching edge
+ */
+record SplitPlan(List<byte[]> removedKeys, List<DetachedPart> detachedParts, List<Remainder> remainders) {
+    record DetachedPart(List<byte[]> keys, long bannedCount) {}
+
+    /**
+     * The new totals of a live label. A size of 0 ends it.
+     *
+     * @param knownKeys the members that the search has seen
+     */
+    record Remainder(long label, long size, long bannedCount, List<byte[]> knownKeys) {}
+}
