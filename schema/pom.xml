@@ -39,7 +39,7 @@
           </execution>
         </executions>
       </plugin>
-      <!-- All of this module's Java is generated, so the linters do not apply. -->
+      <!-- All of this module's Java but one class is generated, so the linters do not apply. -->
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <executions>

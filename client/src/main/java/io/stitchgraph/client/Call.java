@@ -1,5 +1,6 @@
 package io.stitchgraph.client;
 
+import io.stitchgraph.schema.ProtobufWriter;
 import io.stitchgraph.schema.Response;
 import java.io.InputStream;
 import java.util.ArrayList;

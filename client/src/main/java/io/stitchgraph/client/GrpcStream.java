@@ -12,6 +12,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.stitchgraph.schema.ProtobufWriter;
 import java.io.IOException;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;

@@ -6,6 +6,7 @@ import static io.stitchgraph.schema.Edge.TYPE_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
 import io.stitchgraph.schema.NodeState;
+import io.stitchgraph.schema.ProtobufWriter;
 import io.stitchgraph.schema.Response;
 import java.util.ArrayList;
 import java.util.List;

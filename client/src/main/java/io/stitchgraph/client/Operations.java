@@ -21,6 +21,7 @@ import static io.stitchgraph.schema.WriteEdges.SKIP_PLACEHOLDERS_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
 import io.stitchgraph.client.Request.Kind;
+import io.stitchgraph.schema.ProtobufWriter;
 import io.stitchgraph.schema.Response;
 import java.util.List;
 import java.util.UUID;

@@ -1,6 +1,7 @@
 package io.stitchgraph.client;
 
 import com.google.protobuf.ByteString;
+import io.stitchgraph.schema.ProtobufWriter;
 import io.stitchgraph.schema.Response;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package io.stitchgraph.client;
 
+import io.stitchgraph.schema.ProtobufWriter;
 import io.stitchgraph.schema.Response;
 import org.jspecify.annotations.Nullable;
 

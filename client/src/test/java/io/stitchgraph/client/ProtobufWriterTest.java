@@ -3,6 +3,7 @@ package io.stitchgraph.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.stitchgraph.schema.ProtobufWriter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;

@@ -2,7 +2,10 @@ package io.stitchgraph.core.key;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Collection;
@@ -17,6 +20,10 @@ public final class KeyValidator {
 
     /** Accepts every id. It is for keys that a cluster has already stored, such as those of an export. */
     public static final KeyValidator ALLOWING_PLACEHOLDERS = new KeyValidator();
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
 
     private final @Nullable Placeholders placeholders;
 
@@ -61,39 +68,54 @@ public final class KeyValidator {
     /** Returns why the id of key is refused, or null. key must have passed {@link #encodeText}. */
     @Nullable
     public String findIdError(byte[] key) {
-        return isPrintableAscii(key) ? findAsciiIdError(key) : describeIdError(key, findIdStart(key));
+        return isPrintableAscii(key, 0, key.length)
+                ? findAsciiIdError(key, 0, key.length)
+                : describeIdError(key, findIdStart(key, 0, key.length), key.length);
     }
 
-    /** The same as {@link #findIdError}, for a key of printable ASCII. */
-    @Nullable
-    public String findAsciiIdError(byte[] key) {
-        int idStart = findIdStart(key);
-        return placeholders != null && placeholders.mayMatchAsciiId(key, idStart)
-                ? describeIdError(key, idStart)
+    /** The same as {@link #findIdError}, for a key of printable ASCII that is a range of array. */
+    public @Nullable String findAsciiIdError(byte[] array, int offset, int length) {
+        int idStart = findIdStart(array, offset, offset + length);
+        return placeholders != null && placeholders.mayMatchAsciiId(array, idStart, offset + length)
+                ? describeIdError(array, idStart, offset + length)
                 : null;
     }
 
-    private @Nullable String describeIdError(byte[] key, int idStart) {
-        String id = Placeholders.stripPadding(new String(key, idStart, key.length - idStart, UTF_8));
+    private @Nullable String describeIdError(byte[] array, int idStart, int end) {
+        String id = Placeholders.stripPadding(new String(array, idStart, end - idStart, UTF_8));
         if (!isPlaceholderId(id)) {
             return null;
         }
         return id.isEmpty() ? "has a blank id" : "has the placeholder id '" + id + "'";
     }
 
-    static boolean isPrintableAscii(byte[] text) {
-        for (byte value : text) {
-            if (value < ' ' || value > '~') {
-                return false;
+    /** Tests eight bytes at a time. A carry or a borrow between bytes starts only at one that is itself flagged. */
+    public static boolean isPrintableAscii(byte[] array, int offset, int length) {
+        if (length < Long.BYTES) {
+            for (int index = offset; index < offset + length; index++) {
+                if (array[index] < ' ' || array[index] > '~') {
+                    return false;
+                }
             }
+            return true;
         }
-        return true;
+        int lastOffset = offset + length - Long.BYTES;
+        long flags = flagUnprintableBytes(array, lastOffset);
+        for (int index = offset; index < lastOffset; index += Long.BYTES) {
+            flags |= flagUnprintableBytes(array, index);
+        }
+        return flags == 0;
+    }
+
+    private static long flagUnprintableBytes(byte[] array, int offset) {
+        long word = (long) LONGS.get(array, offset);
+        return (word | (word + LOW_BITS) | (word - LOW_BITS * ' ')) & HIGH_BITS;
     }
 
     /** Returns text if it is UTF-8 that {@link #encodeText} accepts. */
     public static byte[] checkText(byte[] text, int maxBytes) throws InvalidTextException {
         checkLength(text.length, maxBytes);
-        if (isPrintableAscii(text)) {
+        if (isPrintableAscii(text, 0, text.length)) {
             return text;
         }
         try {
@@ -140,13 +162,13 @@ public final class KeyValidator {
         }
     }
 
-    private static int findIdStart(byte[] key) {
-        for (int index = 0; index < key.length; index++) {
-            if (key[index] == ':') {
+    private static int findIdStart(byte[] array, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (array[index] == ':') {
                 return index + 1;
             }
         }
-        return 0;
+        return start;
     }
 
     /** The reason completes a sentence whose subject is the name of the field. */

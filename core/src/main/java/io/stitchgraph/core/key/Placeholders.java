@@ -79,20 +79,17 @@ final class Placeholders {
     }
 
     /**
-     * Returns false only if {@link #matchesId} is false for the UTF-8 text from key[idStart] to the end, which must be
+     * Returns false only if {@link #matchesId} is false for the UTF-8 text from key[idStart] to below key[end], which must be
      * ASCII. It reads two bytes and allocates nothing.
      */
-    boolean mayMatchAsciiId(byte[] key, int idStart) {
-        if (idStart == key.length) {
+    boolean mayMatchAsciiId(byte[] key, int idStart, int end) {
+        if (idStart == end) {
             return true;
         }
         byte first = key[idStart];
-        byte last = key[key.length - 1];
+        byte last = key[end - 1];
         long lengths = lengthsByFirstCharacter[first] & lengthsByLastCharacter[last];
-        return first == ' '
-                || last == ' '
-                || (lengths & (1L << (key.length - idStart))) != 0
-                || isEnclosure(first, last);
+        return first == ' ' || last == ' ' || (lengths & (1L << (end - idStart))) != 0 || isEnclosure(first, last);
     }
 
     /** A blank id always matches. */

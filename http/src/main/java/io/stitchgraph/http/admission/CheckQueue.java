@@ -59,7 +59,7 @@ public final class CheckQueue {
         }
 
         /** The call must later be passed to recordSuccess, recordTimeout or release. */
-        protected abstract void start();
+        protected abstract void start(long nowNanos);
 
         /** The server is overloaded. */
         protected abstract void refuse();
@@ -100,8 +100,7 @@ public final class CheckQueue {
         model = new LatencyModel(2 * MIN_IN_FLIGHT_COUNT, lastStartNanos);
     }
 
-    public void submit(Ticket ticket) {
-        long nowNanos = clock.getAsLong();
+    public void submit(Ticket ticket, long nowNanos) {
         ticket.deadlineNanos = nowNanos + ticket.timeoutNanos;
         if (!tryDecide(ticket, waitingTickets.size(), nowNanos)) {
             waitingTickets.add(ticket);
@@ -109,11 +108,10 @@ public final class CheckQueue {
         }
     }
 
-    public void recordSuccess(Ticket ticket) {
+    public void recordSuccess(Ticket ticket, long nowNanos) {
         if (ticket.inFlightCount == 0) {
             return;
         }
-        long nowNanos = clock.getAsLong();
         hasBacklog &= !waitingTickets.isEmpty() && !model.isStalled(waitingTickets.getLast().timeoutNanos, nowNanos);
         model.addSuccess(nowNanos - ticket.startNanos, ticket.inFlightCount, nowNanos);
         release(ticket);
@@ -189,7 +187,7 @@ public final class CheckQueue {
         ticket.inFlightCount = ++inFlightCount;
         ticket.startNanos = nowNanos;
         lastStartNanos = nowNanos;
-        ticket.start();
+        ticket.start(nowNanos);
     }
 
     private void scheduleSweep() {

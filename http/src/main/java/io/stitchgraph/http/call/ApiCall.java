@@ -119,9 +119,9 @@ public abstract class ApiCall {
         if (queue == null) {
             step.run();
         } else {
-            trace.startStep(RequestTrace.Step.QUEUE);
+            trace.replaceStep(RequestTrace.Step.QUEUE);
             check = new Check(queue, step);
-            queue.submit(check);
+            queue.submit(check, trace.getStepStartNanos());
         }
     }
 
@@ -145,7 +145,7 @@ public abstract class ApiCall {
 
     /** Runs call, which may use only the service of link, on that service's loop. */
     final <T> void callService(ServiceLink link, Consumer<Callback<T>> call, Consumer<T> handler) {
-        trace.startStep(RequestTrace.Step.SERVICE);
+        startStep(RequestTrace.Step.SERVICE);
         link.toService().execute(new ServiceCall<>(link.toHttpThread(), call, handler));
     }
 
@@ -181,9 +181,22 @@ public abstract class ApiCall {
         }
     }
 
+    /** A check is small, so it takes microseconds to parse and to serialize, and those steps are not worth a clock reading. */
+    protected final void startStep(RequestTrace.Step step) {
+        if (check != null && error == null) {
+            trace.replaceStep(step);
+        } else {
+            trace.startStep(step);
+        }
+    }
+
     public final void finish() {
+        finish(System.nanoTime());
+    }
+
+    public final void finish(long nowNanos) {
         releaseResources();
-        long durationNanos = trace.startStep(RequestTrace.Step.SEND);
+        long durationNanos = trace.startStep(RequestTrace.Step.SEND, nowNanos);
         context.statistics().recordRequest(route, error, durationNanos);
         if (durationNanos >= SlowRequestLog.THRESHOLD_NANOS && route != null && route != Route.EXPORT) {
             boolean isBulk = route.isBulkRead() || getBodyBytes() > MAX_INLINE_BODY_BYTES;
@@ -233,8 +246,8 @@ public abstract class ApiCall {
         }
 
         @Override
-        protected void start() {
-            trace.startStep(RequestTrace.Step.PARSE);
+        protected void start(long nowNanos) {
+            trace.startStep(RequestTrace.Step.PARSE, nowNanos);
             runGuarded(step);
         }
 
@@ -274,7 +287,7 @@ public abstract class ApiCall {
             if (value != null) {
                 trace.startStep(RequestTrace.Step.SERIALIZE);
                 if (check != null) {
-                    check.queue.recordSuccess(check);
+                    check.queue.recordSuccess(check, trace.getStepStartNanos());
                 }
                 runGuarded(() -> handler.accept(value));
             } else if (failureCode != null) {

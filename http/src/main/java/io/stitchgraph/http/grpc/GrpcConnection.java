@@ -249,8 +249,8 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
         return channel.isActive();
     }
 
-    ByteBuf allocateBuffer() {
-        return channel.alloc().ioBuffer();
+    ByteBuf allocateBuffer(int expectedBytes) {
+        return channel.alloc().ioBuffer(expectedBytes);
     }
 
     /** Makes everything that the tasks of this loop iteration write leave together. */

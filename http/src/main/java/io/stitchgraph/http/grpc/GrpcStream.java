@@ -49,6 +49,7 @@ final class GrpcStream {
 
     private @Nullable ByteBuf output;
     private List<StreamCall> outputCalls = new ArrayList<>();
+    private int lastOutputBytes;
     private int openCallCount;
     private long unsentBytes;
     private long progressCount;
@@ -238,17 +239,24 @@ final class GrpcStream {
         unsentCallBytes += call.getReservation().getSmallRequestBytes();
         if (isClosed) {
             message.release();
-            finishCall(call);
+            finishCall(call, System.nanoTime());
             return;
         }
         appendOutput(message);
         outputCalls.add(call);
     }
 
-    private void finishCall(StreamCall call) {
+    private void finishCalls(List<StreamCall> calls) {
+        long nowNanos = System.nanoTime();
+        for (StreamCall call : calls) {
+            finishCall(call, nowNanos);
+        }
+    }
+
+    private void finishCall(StreamCall call, long nowNanos) {
         openCallCount--;
         unsentCallBytes -= call.getReservation().getSmallRequestBytes();
-        call.finish();
+        call.finish(nowNanos);
     }
 
     /** Queues the newest routing unless the stream has it. A client that does not read skips the earlier ones. */
@@ -270,7 +278,7 @@ final class GrpcStream {
 
     private void appendOutput(ByteBuf message) {
         if (output == null) {
-            output = connection.allocateBuffer();
+            output = connection.allocateBuffer(lastOutputBytes);
             connection.scheduleFlush();
         }
         unsentBytes += message.readableBytes();
@@ -285,7 +293,8 @@ final class GrpcStream {
             List<StreamCall> calls = outputCalls;
             int byteCount = data.readableBytes();
             output = null;
-            outputCalls = new ArrayList<>();
+            lastOutputBytes = Math.min(byteCount, MAX_UNSENT_BYTES);
+            outputCalls = new ArrayList<>(calls.size());
             if (!isHeadSent) {
                 isHeadSent = true;
                 connection.writeHeaders(streamId, connection.createResponseHeaders(), false);
@@ -302,7 +311,7 @@ final class GrpcStream {
         unsentBytes -= byteCount;
         recentOutputBytes += byteCount;
         progressCount = connection.markProgress();
-        calls.forEach(this::finishCall);
+        finishCalls(calls);
         if (backlog.isReadable() || isInputEnded || refusal != null || sentRouting != connection.hub.getRouting()) {
             // The codec is in the middle of a flush, and must not be entered again.
             context.httpThread().execute(this::resumeStream);
@@ -354,7 +363,7 @@ final class GrpcStream {
             output.release();
             output = null;
         }
-        outputCalls.forEach(this::finishCall);
+        finishCalls(outputCalls);
         outputCalls = List.of();
         isInputDiscarded = true;
         backlog = Unpooled.EMPTY_BUFFER;

@@ -138,6 +138,11 @@ final class ProtobufRequest {
     }
 
     GraphRequests.EdgeWrite readEdgeWrite(GraphRequests requests) {
+        GraphRequests.EdgeWrite write = EdgeMessageScanner.scanWrite(requests, message, callOffset, callLength);
+        return write != null ? write : decodeEdgeWrite(requests);
+    }
+
+    GraphRequests.EdgeWrite decodeEdgeWrite(GraphRequests requests) {
         return decodeCall(() -> {
             List<Edge> edges = new ArrayList<>();
             List<byte[]> checkKeys = new ArrayList<>();

@@ -20,30 +20,42 @@ import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.schema.BansWritten;
 import io.stitchgraph.schema.EdgesWritten;
 import io.stitchgraph.schema.NodeState;
+import io.stitchgraph.schema.ProtobufWriter;
 import io.stitchgraph.schema.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the responses of a stream, each with its gRPC prefix. Thread-safe. */
 final class ProtobufResponses {
+    /** The size of a node, and of the rest of a response. */
+    private static final int TYPICAL_PART_BYTES = 44;
+
     private ProtobufResponses() {}
 
     static ByteBuf encodeEdgeWrite(long id, GraphRequests.EdgeWrite write, CheckResult check) {
         Components result = check.components();
-        var written = EdgesWritten.newBuilder().setVersion(result.stamp().version());
+        ProtobufWriter writer = startResponse(id, result.nodes().size());
+        int start = writer.startMessage(Response.EDGES_WRITTEN_FIELD_NUMBER);
+        writer.writeNonZero(EdgesWritten.VERSION_FIELD_NUMBER, result.stamp().version());
         for (int index = 0; index < result.nodes().size(); index++) {
-            NodeState.Builder node = convertNode(result.nodes().get(index));
-            written.addComponents(
-                    check.nearestBans().isEmpty()
-                            ? node
-                            : node.setNearestBan(
-                                    convertNearestBan(check.nearestBans().get(index))));
+            writeNode(
+                    writer,
+                    EdgesWritten.COMPONENTS_FIELD_NUMBER,
+                    result.nodes().get(index),
+                    check.nearestBans().isEmpty() ? null : check.nearestBans().get(index));
         }
-        if (write.skippedIndexes() != null || !result.skippedEdges().isEmpty()) {
-            written.addAllSkippedEdges(write.listSkippedIndexes(result.skippedEdges()));
+        List<Integer> skippedIndexes = write.listSkippedIndexes(result.skippedEdges());
+        if (!skippedIndexes.isEmpty()) {
+            byte[] packedField = EdgesWritten.newBuilder()
+                    .addAllSkippedEdges(skippedIndexes)
+                    .build()
+                    .toByteArray();
+            writer.writeRaw(packedField, packedField.length);
         }
-        return encodeResponse(id, Response.newBuilder().setEdgesWritten(written));
+        return finishResponse(writer, start);
     }
 
     static ByteBuf encodeBanWrite(long id, BanResult result) {
@@ -55,27 +67,35 @@ final class ProtobufResponses {
 
     static Read.Format<Connected> createConnectedFormat(long id) {
         return new Read.Format<>(_ -> 1, (result, lagMeter) -> {
-            var connected = io.stitchgraph.schema.Connected.newBuilder()
-                    .setConnected(result.connected())
-                    .setVersion(result.stamp().version());
-            long lagMillis = lagMeter.applyAsLong(result.stamp());
-            if (lagMillis != ReadStamp.NO_LAG) {
-                connected.setLagMillis((int) lagMillis);
-            }
-            return encodeResponse(id, Response.newBuilder().setConnected(connected));
+            ProtobufWriter writer = startResponse(id, 0);
+            int start = writer.startMessage(Response.CONNECTED_FIELD_NUMBER);
+            writer.writeNonZero(io.stitchgraph.schema.Connected.CONNECTED_FIELD_NUMBER, result.connected() ? 1 : 0)
+                    .writeNonZero(
+                            io.stitchgraph.schema.Connected.VERSION_FIELD_NUMBER,
+                            result.stamp().version());
+            writeLag(
+                    writer,
+                    io.stitchgraph.schema.Connected.LAG_MILLIS_FIELD_NUMBER,
+                    lagMeter.applyAsLong(result.stamp()));
+            return finishResponse(writer, start);
         });
     }
 
     static Read.Format<Components> createComponentsFormat(long id) {
         return new Read.Format<>(result -> result.nodes().size(), (result, lagMeter) -> {
-            var components = io.stitchgraph.schema.Components.newBuilder()
-                    .setVersion(result.stamp().version());
-            result.nodes().forEach(node -> components.addComponents(convertNode(node)));
-            long lagMillis = lagMeter.applyAsLong(result.stamp());
-            if (lagMillis != ReadStamp.NO_LAG) {
-                components.setLagMillis((int) lagMillis);
+            ProtobufWriter writer = startResponse(id, result.nodes().size());
+            int start = writer.startMessage(Response.COMPONENTS_FIELD_NUMBER);
+            for (Components.NodeState node : result.nodes()) {
+                writeNode(writer, io.stitchgraph.schema.Components.COMPONENTS_FIELD_NUMBER, node, null);
             }
-            return encodeResponse(id, Response.newBuilder().setComponents(components));
+            writer.writeNonZero(
+                    io.stitchgraph.schema.Components.VERSION_FIELD_NUMBER,
+                    result.stamp().version());
+            writeLag(
+                    writer,
+                    io.stitchgraph.schema.Components.LAG_MILLIS_FIELD_NUMBER,
+                    lagMeter.applyAsLong(result.stamp()));
+            return finishResponse(writer, start);
         });
     }
 
@@ -117,12 +137,40 @@ final class ProtobufResponses {
         return Unpooled.wrappedBuffer(encodeMessage(response.setId(id).build()));
     }
 
-    private static NodeState.Builder convertNode(Components.NodeState node) {
-        var state = NodeState.newBuilder()
-                .setBanned(node.banned())
-                .setSize(node.size())
-                .setBannedCount(node.bannedCount());
-        return node.componentId() == null ? state : state.setComponentId(node.componentId());
+    private static ProtobufWriter startResponse(long id, int nodeCount) {
+        var writer = new ProtobufWriter(TYPICAL_PART_BYTES * (1 + nodeCount));
+        writer.startFrame();
+        return writer.writeNumber(Response.ID_FIELD_NUMBER, id);
+    }
+
+    /** resultStart is that of the response's one message. */
+    private static ByteBuf finishResponse(ProtobufWriter writer, int resultStart) {
+        writer.finishMessage(resultStart);
+        writer.finishFrame(ProtobufWriter.FRAME_PREFIX_BYTES);
+        return Unpooled.wrappedBuffer(writer.getArray()).writerIndex(writer.getLength());
+    }
+
+    private static void writeLag(ProtobufWriter writer, int fieldNumber, long lagMillis) {
+        if (lagMillis != ReadStamp.NO_LAG) {
+            writer.writeNumber(fieldNumber, lagMillis);
+        }
+    }
+
+    private static void writeNode(
+            ProtobufWriter writer, int fieldNumber, Components.NodeState node, @Nullable NearestBan nearestBan) {
+        int start = writer.startMessage(fieldNumber);
+        if (node.componentId() != null) {
+            writer.writeText(NodeState.COMPONENT_ID_FIELD_NUMBER, node.componentId());
+        }
+        writer.writeNonZero(NodeState.BANNED_FIELD_NUMBER, node.banned() ? 1 : 0)
+                .writeNonZero(NodeState.SIZE_FIELD_NUMBER, node.size())
+                .writeNonZero(NodeState.BANNED_COUNT_FIELD_NUMBER, node.bannedCount());
+        if (nearestBan != null) {
+            writer.writeMessage(
+                    NodeState.NEAREST_BAN_FIELD_NUMBER,
+                    convertNearestBan(nearestBan).build());
+        }
+        writer.finishMessage(start);
     }
 
     private static io.stitchgraph.schema.NearestBan.Builder convertNearestBan(NearestBan nearestBan) {

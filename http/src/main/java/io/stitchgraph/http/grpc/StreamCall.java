@@ -34,6 +34,7 @@ final class StreamCall extends ApiCall {
     private long receivedBytes;
     private long id;
     private String requestId = "";
+    private boolean isFragmented;
     private boolean isResponseStarted;
 
     StreamCall(StreamHub hub, GrpcStream stream, long messageBytes) {
@@ -49,6 +50,7 @@ final class StreamCall extends ApiCall {
         if (messageBytes > Limits.MAX_BODY_BYTES) {
             fail(createPayloadTooLarge());
         } else if (messageBytes > input.readableBytes()) {
+            isFragmented = true;
             runGuarded(() -> reservation.checkCapacity(messageBytes));
         }
     }
@@ -79,7 +81,11 @@ final class StreamCall extends ApiCall {
 
     void dispatchMessage() {
         if (!isResponseStarted) {
-            trace.startStep(RequestTrace.Step.PARSE);
+            if (isFragmented) {
+                trace.startStep(RequestTrace.Step.PARSE);
+            } else {
+                trace.replaceStep(RequestTrace.Step.PARSE);
+            }
             runGuarded(this::routeMessage);
         }
     }
@@ -169,7 +175,7 @@ final class StreamCall extends ApiCall {
     public void sendResult(ByteBuf content) {
         reserveResponse(content, CALL_OVERHEAD_BYTES);
         isResponseStarted = true;
-        trace.startStep(RequestTrace.Step.SEND);
+        startStep(RequestTrace.Step.SEND);
         stream.sendResponse(this, content);
     }
 

@@ -36,11 +36,23 @@ public final class RequestTrace {
 
     /** Ends the current step. Returns the nanoseconds since the request began. */
     public long startStep(Step step) {
-        long nowNanos = System.nanoTime();
+        return startStep(step, System.nanoTime());
+    }
+
+    public long startStep(Step step, long nowNanos) {
         stepNanos[currentStep.ordinal()] += nowNanos - stepStartNanos;
         stepStartNanos = nowNanos;
         currentStep = step;
         return nowNanos - startNanos;
+    }
+
+    /** Like {@link #startStep} without reading the clock, for a current step that is too short to matter. */
+    public void replaceStep(Step step) {
+        currentStep = step;
+    }
+
+    public long getStepStartNanos() {
+        return stepStartNanos;
     }
 
     /** Returns the part of the timeout that has passed at the start of the current service call. It reads no clock. */

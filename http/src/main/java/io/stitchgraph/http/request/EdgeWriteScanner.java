@@ -2,7 +2,7 @@ package io.stitchgraph.http.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.EdgeList;
 import io.stitchgraph.core.key.KeyValidator;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,7 @@ final class EdgeWriteScanner {
     }
 
     private GraphRequests.@Nullable EdgeWrite scanEdgeWrite() {
-        List<Edge> edges = null;
+        EdgeList edges = null;
         List<byte[]> checkKeys = null;
         List<Integer> skippedIndexes = null;
         if (!scanSymbol('{')) {
@@ -70,9 +71,9 @@ final class EdgeWriteScanner {
         do {
             Object value = null;
             if (edges == null && scanFieldName(EDGES)) {
-                value = edges = scanArray(GraphRequests.MAX_ITEM_COUNT, this::scanEdge);
+                value = edges = scanEdges();
             } else if (checkKeys == null && scanFieldName(CHECK)) {
-                value = checkKeys = scanArray(GraphRequests.MAX_CHECK_COUNT, this::scanKey);
+                value = checkKeys = scanCheckKeys();
             } else if (skippedIndexes == null
                     && (scanLiteral(SKIP_PLACEHOLDERS) || scanLiteral(SKIP_INVALID))
                     && scanSymbol(':')
@@ -90,54 +91,78 @@ final class EdgeWriteScanner {
         return position == body.length ? new GraphRequests.EdgeWrite(edges, checkKeys, skippedIndexes) : null;
     }
 
-    private <T> @Nullable List<T> scanArray(int maxCount, ElementScanner<T> elementScanner) {
-        if (!scanSymbol('[')) {
-            return null;
-        }
-        List<T> elements = new ArrayList<>();
-        if (scanSymbol(']')) {
-            return elements;
-        }
-        do {
-            T element = elementScanner.scanElement();
-            if (element == null || elements.size() == maxCount) {
-                return null;
-            }
-            elements.add(element);
-        } while (scanSymbol(','));
-        return scanSymbol(']') ? elements : null;
+    private @Nullable EdgeList scanEdges() {
+        var edges = new EdgeList.Builder((body.length - position) * 3 / 4);
+        return scanArray(GraphRequests.MAX_ITEM_COUNT, () -> scanEdge(edges)) ? edges.build() : null;
     }
 
-    private @Nullable Edge scanEdge() {
-        byte[] source = null;
-        byte[] target = null;
+    private @Nullable List<byte[]> scanCheckKeys() {
+        List<byte[]> keys = new ArrayList<>(1);
+        return scanArray(GraphRequests.MAX_CHECK_COUNT, () -> {
+                    int start = scanKey();
+                    return start >= 0 && keys.add(Arrays.copyOfRange(body, start, position - 1));
+                })
+                ? keys
+                : null;
+    }
+
+    private boolean scanArray(int maxCount, BooleanSupplier elementScanner) {
+        if (!scanSymbol('[')) {
+            return false;
+        }
+        if (scanSymbol(']')) {
+            return true;
+        }
+        int count = 0;
+        do {
+            if (count++ == maxCount || !elementScanner.getAsBoolean()) {
+                return false;
+            }
+        } while (scanSymbol(','));
+        return scanSymbol(']');
+    }
+
+    private boolean scanEdge(EdgeList.Builder edges) {
+        int sourceStart = -1;
+        int sourceLength = 0;
+        int targetStart = -1;
+        int targetLength = 0;
         byte[] type = null;
         if (!scanSymbol('{')) {
-            return null;
+            return false;
         }
         do {
-            byte[] value = null;
-            if (source == null && scanFieldName(SOURCE)) {
-                value = source = scanKey();
-            } else if (target == null && scanFieldName(TARGET)) {
-                value = target = scanKey();
+            boolean isValid = false;
+            if (sourceStart < 0 && scanFieldName(SOURCE)) {
+                sourceStart = scanKey();
+                sourceLength = position - 1 - sourceStart;
+                isValid = sourceStart >= 0;
+            } else if (targetStart < 0 && scanFieldName(TARGET)) {
+                targetStart = scanKey();
+                targetLength = position - 1 - targetStart;
+                isValid = targetStart >= 0;
             } else if (type == null && scanFieldName(TYPE)) {
-                value = type = scanType();
+                type = scanType();
+                isValid = type != null;
             }
-            if (value == null) {
-                return null;
+            if (!isValid) {
+                return false;
             }
         } while (scanSymbol(','));
-        if (source == null || target == null || !scanSymbol('}')) {
-            return null;
+        if (sourceStart < 0 || targetStart < 0 || !scanSymbol('}')) {
+            return false;
         }
-        return new Edge(source, target, type == null ? GraphRequests.DEFAULT_TYPE : type);
+        type = type == null ? GraphRequests.DEFAULT_TYPE : type;
+        edges.addKey(body, sourceStart, sourceLength)
+                .addKey(body, targetStart, targetLength)
+                .addType(type, 0, type.length);
+        return true;
     }
 
-    private byte @Nullable [] scanKey() {
+    /** Like {@link #scanText}. */
+    private int scanKey() {
         int start = scanText(KeyValidator.MAX_KEY_BYTES);
-        byte[] key = start < 0 ? null : Arrays.copyOfRange(body, start, position - 1);
-        return key != null && validator.findAsciiIdError(key) == null ? key : null;
+        return start >= 0 && validator.findAsciiIdError(body, start, position - 1 - start) == null ? start : -1;
     }
 
     /** Consecutive edges of one type share its array. */
@@ -148,7 +173,7 @@ final class EdgeWriteScanner {
         }
         if (!Arrays.equals(previousType, 0, previousType.length, body, start, position - 1)) {
             previousType = Arrays.copyOfRange(body, start, position - 1);
-            hasPlaceholderType |= validator.findAsciiIdError(previousType) != null;
+            hasPlaceholderType |= validator.findAsciiIdError(previousType, 0, previousType.length) != null;
         }
         return previousType;
     }
@@ -235,10 +260,5 @@ final class EdgeWriteScanner {
             return (long) LONGS.get(body, index);
         }
         return (long) LONGS.get(Arrays.copyOfRange(body, index, index + Long.BYTES), 0);
-    }
-
-    private interface ElementScanner<T> {
-        @Nullable
-        T scanElement();
     }
 }

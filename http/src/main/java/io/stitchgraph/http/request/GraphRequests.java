@@ -82,6 +82,18 @@ public final class GraphRequests {
         this.validator = validator;
     }
 
+    /** Returns true if the range of array is a valid key of printable ASCII that is no placeholder. */
+    public boolean isPlainKey(byte[] array, int offset, int length) {
+        return length >= 1
+                && length <= KeyValidator.MAX_KEY_BYTES
+                && KeyValidator.isPrintableAscii(array, offset, length)
+                && validator.findAsciiIdError(array, offset, length) == null;
+    }
+
+    public boolean isPlainType(byte[] array, int offset, int length) {
+        return length <= KeyValidator.MAX_TYPE_BYTES && isPlainKey(array, offset, length);
+    }
+
     public EdgeWrite parseEdgeWrite(JsonReader reader) throws IOException {
         List<Edge> edges = null;
         List<byte[]> checkKeys = null;

@@ -270,7 +270,7 @@ public final class Exchange extends ApiCall {
 
     private void startResponse() {
         isResponseStarted = true;
-        trace.startStep(RequestTrace.Step.SEND);
+        startStep(RequestTrace.Step.SEND);
     }
 
     /** Throws the refusal if the token has lost its role, or this server was removed, while a body or an export was in transit. */

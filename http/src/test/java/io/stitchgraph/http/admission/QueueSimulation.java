@@ -127,7 +127,7 @@ final class QueueSimulation {
         addWork(receiveCost);
         var ticket = new CheckQueue.Ticket(callers.timeoutNanos) {
             @Override
-            protected void start() {
+            protected void start(long startNanos) {
                 long latencyNanos = addWork(1 - receiveCost) + (callers.isWrite ? baseNanos : baseNanos / 3);
                 if (random.nextDouble() >= unavailableShare && nowNanos + latencyNanos <= deadlineNanos) {
                     schedule(this::succeed, latencyNanos);
@@ -150,7 +150,7 @@ final class QueueSimulation {
 
             private void succeed() {
                 outcomes.inTimeCount += nowNanos - dueNanos <= callers.timeoutNanos ? 1 : 0;
-                queue.recordSuccess(this);
+                queue.recordSuccess(this, nowNanos);
             }
 
             private void retry() {
@@ -160,9 +160,9 @@ final class QueueSimulation {
             }
         };
         if (hasAdmission) {
-            queue.submit(ticket);
+            queue.submit(ticket, nowNanos);
         } else {
-            ticket.start();
+            ticket.start(nowNanos);
         }
     }
 }

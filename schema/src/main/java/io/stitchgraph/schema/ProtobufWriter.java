@@ -1,4 +1,4 @@
-package io.stitchgraph.client;
+package io.stitchgraph.schema;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
@@ -10,9 +10,9 @@ import java.util.Arrays;
  * Writes the fields of the frequent messages in one pass. The generated builders copy each key twice, and
  * visit each message three times. Used by one thread at a time.
  */
-final class ProtobufWriter {
+public final class ProtobufWriter {
     /** The compression flag and the length that precede a message of gRPC. */
-    static final int FRAME_PREFIX_BYTES = 5;
+    public static final int FRAME_PREFIX_BYTES = 5;
 
     private static final int MAX_VARINT_BYTES = 10;
     private static final int TAG_TYPE_BITS = 3;
@@ -20,32 +20,37 @@ final class ProtobufWriter {
     private byte[] array;
     private int length;
 
-    ProtobufWriter(int capacity) {
+    public ProtobufWriter(int capacity) {
         array = new byte[capacity];
     }
 
-    byte[] getArray() {
+    public byte[] getArray() {
         return array;
     }
 
-    int getLength() {
+    public int getLength() {
         return length;
     }
 
-    void clear() {
+    public void clear() {
         length = 0;
     }
 
-    ProtobufWriter writeNumber(int fieldNumber, long value) {
+    public ProtobufWriter writeNumber(int fieldNumber, long value) {
         writeHead(fieldNumber, WireFormat.WIRETYPE_VARINT, value);
         return this;
     }
 
-    ProtobufWriter writeText(int fieldNumber, String text) {
+    /** Omits a value of 0, which is the default of a field without presence. */
+    public ProtobufWriter writeNonZero(int fieldNumber, long value) {
+        return value == 0 ? this : writeNumber(fieldNumber, value);
+    }
+
+    public ProtobufWriter writeText(int fieldNumber, String text) {
         return writeBytes(fieldNumber, text.getBytes(StandardCharsets.UTF_8));
     }
 
-    ProtobufWriter writeMessage(int fieldNumber, MessageLite message) {
+    public ProtobufWriter writeMessage(int fieldNumber, MessageLite message) {
         return writeBytes(fieldNumber, message.toByteArray());
     }
 
@@ -54,7 +59,7 @@ final class ProtobufWriter {
         return writeRaw(bytes, bytes.length);
     }
 
-    ProtobufWriter writeRaw(byte[] bytes, int count) {
+    public ProtobufWriter writeRaw(byte[] bytes, int count) {
         reserveBytes(count);
         System.arraycopy(bytes, 0, array, length, count);
         length += count;
@@ -62,13 +67,13 @@ final class ProtobufWriter {
     }
 
     /** Begins a field that is a message. Returns the argument for {@link #finishMessage}. */
-    int startMessage(int fieldNumber) {
+    public int startMessage(int fieldNumber) {
         writeHead(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED, 0);
         return length;
     }
 
     /** Moves the content if its length needs more than one byte. */
-    void finishMessage(int start) {
+    public void finishMessage(int start) {
         int contentLength = length - start;
         int extraBytes = CodedOutputStream.computeUInt32SizeNoTag(contentLength) - 1;
         if (extraBytes > 0) {
@@ -80,14 +85,14 @@ final class ProtobufWriter {
     }
 
     /** Begins a message of gRPC. Returns the argument for {@link #finishFrame}. */
-    int startFrame() {
+    public int startFrame() {
         reserveBytes(FRAME_PREFIX_BYTES);
         array[length] = 0;
         length += FRAME_PREFIX_BYTES;
         return length;
     }
 
-    void finishFrame(int start) {
+    public void finishFrame(int start) {
         for (int index = 0; index < Integer.BYTES; index++) {
             array[start - 1 - index] = (byte) ((length - start) >>> (Byte.SIZE * index));
         }
