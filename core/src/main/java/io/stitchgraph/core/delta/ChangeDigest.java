@@ -7,9 +7,7 @@ import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -24,35 +22,48 @@ import java.util.function.IntConsumer;
  * </pre>
  */
 public final class ChangeDigest {
-    private static final long UNCHANGED = -1;
-    private static final int TYPICAL_RECORD_BYTES = 6;
+    // A slot of table: the tag, which is 0 or a label or short hash with its kind, and up to two values.
+    private static final int SLOT_LENGTH = 3;
+    private static final int KIND_BITS = 2;
 
-    private final Long2ObjectOpenHashMap<Summary> summariesByLabel;
-    private final Long2LongOpenHashMap survivorsByLabel;
+    /** The size and the ban count of a label. */
+    private static final int SUMMARY = 1;
+
+    /** The label that has absorbed a label. */
+    private static final int LINK = 2;
+
     /** The label of the one new node that has a hash, or NONE if the hash has a ban change or several new nodes. */
-    private final Int2LongOpenHashMap labelsByKeyHash;
+    private static final int KEY = 3;
+
+    private static final int MIN_KEY_RECORD_BYTES = Integer.BYTES + 1;
+
+    /** Open addressing, at most half full. Every gateway decodes every digest, so that allocates nothing else. */
+    private final long[] table;
+
+    private final int slotMask;
 
     public ChangeDigest(ByteReader reader) {
         ByteReader summaries = reader.readSlice();
-        summariesByLabel = new Long2ObjectOpenHashMap<>(summaries.getRemaining() / TYPICAL_RECORD_BYTES);
-        while (summaries.hasRemaining()) {
-            summariesByLabel.put(
-                    summaries.readVarint(),
-                    new Summary(summaries.readVarint(), summaries.readVarint(), ShardSet.EMPTY));
-        }
         ByteReader links = reader.readSlice();
-        survivorsByLabel = new Long2LongOpenHashMap(links.getRemaining() / TYPICAL_RECORD_BYTES);
-        while (links.hasRemaining()) {
-            survivorsByLabel.put(links.readVarint(), links.readVarint());
-        }
         ByteReader keys = reader.readSlice();
-        labelsByKeyHash = new Int2LongOpenHashMap(keys.getRemaining() / TYPICAL_RECORD_BYTES);
-        labelsByKeyHash.defaultReturnValue(UNCHANGED);
+        int maxCount =
+                countVarints(summaries) / 3 + countVarints(links) / 2 + keys.getRemaining() / MIN_KEY_RECORD_BYTES;
+        slotMask = HashCommon.nextPowerOfTwo(2 * maxCount + 2) - 1;
+        table = new long[SLOT_LENGTH * (slotMask + 1)];
+        while (summaries.hasRemaining()) {
+            int slot = addSlot(summaries.readVarint(), SUMMARY);
+            table[slot + 1] = summaries.readVarint();
+            table[slot + 2] = summaries.readVarint();
+        }
+        while (links.hasRemaining()) {
+            int slot = addSlot(links.readVarint(), LINK);
+            table[slot + 1] = links.readVarint();
+        }
         while (keys.hasRemaining()) {
             int hash = keys.readInt();
-            if (labelsByKeyHash.put(hash, keys.readVarint()) != UNCHANGED) {
-                labelsByKeyHash.put(hash, Labels.NONE);
-            }
+            long label = keys.readVarint();
+            boolean isAmbiguous = table[findSlot(hash, KEY)] != 0;
+            table[addSlot(hash, KEY) + 1] = isAmbiguous ? Labels.NONE : label;
         }
     }
 
@@ -100,8 +111,9 @@ public final class ChangeDigest {
      * second match, and fails the attempt.
      */
     public boolean advanceFacts(LookupResult facts) {
-        long newLabel = labelsByKeyHash.get(shortenHash(facts.keyHash));
-        if (newLabel != UNCHANGED) {
+        int slot = findSlot(shortenHash(facts.keyHash), KEY);
+        if (table[slot] != 0) {
+            long newLabel = table[slot + 1];
             if (newLabel == Labels.NONE || facts.label != Labels.NONE || !facts.willExist) {
                 return false;
             }
@@ -110,10 +122,13 @@ public final class ChangeDigest {
         if (facts.label == Labels.NONE) {
             return true;
         }
-        facts.label = survivorsByLabel.getOrDefault(facts.label, facts.label);
-        Summary summary = summariesByLabel.get(facts.label);
-        if (summary != null) {
-            facts.summary = summary;
+        slot = findSlot(facts.label, LINK);
+        if (table[slot] != 0) {
+            facts.label = table[slot + 1];
+        }
+        slot = findSlot(facts.label, SUMMARY);
+        if (table[slot] != 0) {
+            facts.summary = new Summary(table[slot + 1], table[slot + 2], ShardSet.EMPTY);
         }
         return true;
     }
@@ -133,5 +148,31 @@ public final class ChangeDigest {
     /** Returns what a digest keeps of a key's hash. */
     public static int shortenHash(long hash) {
         return Long.hashCode(hash);
+    }
+
+    private int addSlot(long id, int kind) {
+        int slot = findSlot(id, kind);
+        table[slot] = id << KIND_BITS | kind;
+        return slot;
+    }
+
+    /** Returns the index in table of the slot of id, or of the free one that it would take. */
+    private int findSlot(long id, int kind) {
+        long tag = id << KIND_BITS | kind;
+        for (int probe = (int) HashCommon.mix(tag); ; probe++) {
+            int slot = SLOT_LENGTH * (probe & slotMask);
+            if (table[slot] == tag || table[slot] == 0) {
+                return slot;
+            }
+        }
+    }
+
+    private static int countVarints(ByteReader section) {
+        byte[] array = section.getArray();
+        int count = 0;
+        for (int index = section.getPosition(); index < section.getPosition() + section.getRemaining(); index++) {
+            count += ~array[index] >>> (Integer.SIZE - 1);
+        }
+        return count;
     }
 }

@@ -169,6 +169,21 @@ public final class LabelIndex {
         return forest.findFirstVersion(forest.findNode(key, 0, key.length, partitioner.hashKey(key), version));
     }
 
+    /** Loads what {@link #findSummary} reads for those of the first count labels whose home is this shard. */
+    public void prefetchSummaries(long[] labels, int count) {
+        for (int next = 0; next < count; ) {
+            int homeCount = 0;
+            for (; next < count && homeCount < BATCH_SIZE; next++) {
+                summaryLabels[homeCount] = labels[next];
+                homeCount += Labels.getHomeShard(labels[next]) == shardId ? 1 : 0;
+            }
+            summaries.prefetchElements(summaryLabels, homeCount);
+            prefetcher.loadLines();
+            summaries.prefetchNewestEntries(summaryLabels, homeCount);
+            prefetcher.loadLines();
+        }
+    }
+
     /** Returns the label that has the members of label at version, or NONE if label has had none on this shard. */
     public long findLiveLabel(long label, long version) {
         return forest.findLiveLabel(label, version);

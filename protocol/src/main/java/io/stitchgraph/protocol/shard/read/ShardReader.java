@@ -38,8 +38,10 @@ public final class ShardReader {
     private final ShardLog log;
     private final IntFunction<@Nullable ShardReader> localReaders;
     private final NodeBatch nodeBatch = new NodeBatch();
-    /** For each key of nodeBatch, the version at which its summary is requested, or NO_SUMMARY. */
+    /** For each item of the current lookup, the version at which its summary is requested, or NO_SUMMARY. */
     private final LongArrayList summaryVersions = new LongArrayList();
+
+    private final LongArrayList summaryLabels = new LongArrayList();
 
     /** The result of findReadyIndex for each home shard that the current lookup has needed. */
     private final Int2ObjectOpenHashMap<@Nullable LabelIndex> homeIndexes = new Int2ObjectOpenHashMap<>(4);
@@ -126,16 +128,27 @@ public final class ShardReader {
                 : null;
     }
 
-    /** Returns null unless a replica on this server has the summary of label at once. maxVersion is the same in one lookup. */
-    private @Nullable Summary findLocalSummary(long label, long version, long maxVersion) {
-        int homeId = Labels.getHomeShard(label);
-        LabelIndex index = homeIndexes.get(homeId);
-        if (index == null && !homeIndexes.containsKey(homeId)) {
-            ShardReader home = localReaders.apply(homeId);
-            index = home == null ? null : home.findReadyIndex(maxVersion);
-            homeIndexes.put(homeId, index);
+    /** Fills homeIndexes for the summaries that nodeBatch requests, and prefetches those. */
+    private void prepareSummaries(long maxVersion) {
+        summaryLabels.clear();
+        for (int index = 0; index < nodeBatch.getCount(); index++) {
+            long label = nodeBatch.getLabel(index);
+            if (summaryVersions.getLong(index) != NO_SUMMARY && label != Labels.NONE) {
+                summaryLabels.add(label);
+                int homeId = Labels.getHomeShard(label);
+                if (!homeIndexes.containsKey(homeId)) {
+                    ShardReader home = localReaders.apply(homeId);
+                    homeIndexes.put(homeId, home == null ? null : home.findReadyIndex(maxVersion));
+                }
+            }
         }
-        return index != null && index.findSummary(label, version) instanceof Summary summary ? summary : null;
+        if (summaryLabels.size() > 1) {
+            for (LabelIndex index : homeIndexes.values()) {
+                if (index != null) {
+                    index.prefetchSummaries(summaryLabels.elements(), summaryLabels.size());
+                }
+            }
+        }
     }
 
     public static void refuse(Caller caller) {
@@ -153,13 +166,14 @@ public final class ShardReader {
             nodeBatch.addKey(items.getArray(), items.skipBytes(length), length, version);
         }
         labels.findNodes(nodeBatch);
+        prepareSummaries(lookup.isLatest() ? latestVersion : lookup.minVersion());
         var writer = new ByteWriter(16 + 10 * nodeBatch.getCount());
         for (int index = 0; index < nodeBatch.getCount(); index++) {
             long label = nodeBatch.getLabel(index);
             long version = summaryVersions.getLong(index);
-            Summary summary = version == NO_SUMMARY || label == Labels.NONE
-                    ? null
-                    : findLocalSummary(label, version, lookup.isLatest() ? latestVersion : lookup.minVersion());
+            LabelIndex home =
+                    version == NO_SUMMARY || label == Labels.NONE ? null : homeIndexes.get(Labels.getHomeShard(label));
+            Summary summary = home != null && home.findSummary(label, version) instanceof Summary found ? found : null;
             writer.writeVarint(label << 2 | (summary != null ? 2 : 0) | (nodeBatch.isBanned(index) ? 1 : 0));
             if (summary != null) {
                 summary.encode(writer);
@@ -169,12 +183,17 @@ public final class ShardReader {
         return Bytes.wrap(writer);
     }
 
-    private static Bytes findSummaries(GroupRequest.Lookup lookup, LabelIndex labels, long latestVersion) {
-        ByteReader items = lookup.items().openReader();
+    private Bytes findSummaries(GroupRequest.Lookup lookup, LabelIndex labels, long latestVersion) {
+        summaryVersions.clear();
+        summaryLabels.clear();
+        for (ByteReader items = lookup.items().openReader(); items.hasRemaining(); ) {
+            summaryVersions.add(lookup.isLatest() ? latestVersion : items.readVarint());
+            summaryLabels.add(items.readVarint());
+        }
+        labels.prefetchSummaries(summaryLabels.elements(), summaryLabels.size());
         var writer = new ByteWriter(16 + 2 * lookup.items().length());
-        while (items.hasRemaining()) {
-            long version = lookup.isLatest() ? latestVersion : items.readVarint();
-            StoredSummary stored = labels.findSummary(items.readVarint(), version);
+        for (int index = 0; index < summaryLabels.size(); index++) {
+            StoredSummary stored = labels.findSummary(summaryLabels.getLong(index), summaryVersions.getLong(index));
             switch (stored) {
                 case Summary summary -> summary.encode(writer.writeBoolean(true));
                 case SummaryReference reference ->
