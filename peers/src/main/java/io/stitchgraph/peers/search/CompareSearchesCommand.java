@@ -11,17 +11,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
-import org.neo4j.driver.Driver;
-import org.neo4j.driver.GraphDatabase;
-import org.neo4j.driver.SessionConfig;
-import org.neo4j.driver.async.AsyncSession;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -94,16 +89,8 @@ public final class CompareSearchesCommand implements Callable<Integer> {
     }
 
     private void measureBolt(SearchLoad load) throws InterruptedException, ExecutionException {
-        try (Driver driver = GraphDatabase.driver("bolt://127.0.0.1:" + port)) {
-            printRate("neo4j_bolt", load, 64, key -> {
-                AsyncSession session = driver.session(AsyncSession.class, SessionConfig.forDatabase("neo4j"));
-                return session.runAsync(EmbeddedNeo4j.QUERY, Map.of("key", key))
-                        .thenCompose(cursor ->
-                                cursor.listAsync(row -> row.get("hops").asInt()))
-                        .thenApply(rows -> rows.isEmpty() ? NOT_FOUND : rows.getFirst())
-                        .thenCompose(hops -> session.closeAsync().thenApply(_ -> hops))
-                        .toCompletableFuture();
-            });
+        try (var client = new BoltClient(port)) {
+            printRate("neo4j_bolt", load, 64, client::searchWithCypher);
         }
     }
 
