@@ -37,7 +37,8 @@ public final class CheckoutService {
         List<Edge> edges = List.of(
                 new Edge(user, "card:" + payment.cardId(), "paid_with"),
                 new Edge(user, "device:" + payment.deviceId(), "used"));
-        return graph.writeEdges(edges, List.of(user), LIMITS, EDGE_MODE)
+        // A missing or malformed device id must not cost the payment its check.
+        return graph.writeEdgesSkippingInvalid(edges, List.of(user), LIMITS, EDGE_MODE)
                 .thenApply(result -> decidePayment(result.nearestBans().get(0)))
                 .exceptionally(failure -> Decision.UNCHECKED);
     }
