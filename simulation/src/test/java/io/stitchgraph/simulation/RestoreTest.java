@@ -35,8 +35,11 @@ class RestoreTest {
     @ValueSource(ints = {4, 25})
     void refusesOnEveryServerUntilEveryShardIsLoaded(int relayThreshold) {
         script = new ScriptedCluster(1, 6, 2, relayThreshold, ScriptedCluster.WINDOW_ENTRY_COUNT);
+        long emptyVersion =
+                waitFor(sendRead(0, ReadMode.FRESH)).getResult().stamp().version();
         long restoreId = sendStep(BEGIN).orElseThrow().id();
         long partialVersion = writeEdge("account:1", "card:1");
+        assertNoAnswerAfter(emptyVersion);
         assertRefusedEverywhere(partialVersion, "no export is known to be loaded whole");
         assertThat(sendStep(BEGIN).orElseThrow().id()).isEqualTo(restoreId);
         assertThat(finishShard(restoreId + 1, 1)).isPresent();
