@@ -17,14 +17,6 @@ public record BanDecision(long banVersion, long unbanVersion) {
         return banned ? banVersion : unbanVersion;
     }
 
-    /**
-     * Drops a ban that the node's removal has ended, which leaves no decision. Such a ban is the last decision up to
-     * readVersion, although the labels of that or a later version have the node unbanned.
-     */
-    public BanDecision dropRemovedBan(boolean isBannedInLabels, long readVersion) {
-        return isBanned() && !isBannedInLabels && banVersion <= readVersion ? new BanDecision(0, unbanVersion) : this;
-    }
-
     public BanDecision mergeWith(BanDecision other) {
         return new BanDecision(Math.max(banVersion, other.banVersion), Math.max(unbanVersion, other.unbanVersion));
     }

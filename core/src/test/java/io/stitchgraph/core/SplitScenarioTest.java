@@ -107,6 +107,8 @@ class SplitScenarioTest {
         assertThat(graph.findNode("hub0", removalVersion - 1)).isEqualTo(new TestGraph.Node(label, true));
         assertThat(graph.findNode("hub0", removalVersion)).isEqualTo(new TestGraph.Node(Labels.NONE, false));
         assertThat(graph.findNode("hub0", graph.version)).isEqualTo(new TestGraph.Node(graph.getLabel("other"), false));
+        assertThat(index.findLastRemoval(toBytes("hub0"), removalVersion - 1)).isEqualTo(BanDecision.NONE);
+        assertThat(index.findLastRemoval(toBytes("hub0"), graph.version)).isEqualTo(new BanDecision(0, removalVersion));
         assertThat(index.findFirstVersion(toBytes("hub0"), removalVersion - 1)).isEqualTo(firstVersion);
         assertThat(index.findFirstVersion(toBytes("hub0"), graph.version)).isEqualTo(graph.version);
     }

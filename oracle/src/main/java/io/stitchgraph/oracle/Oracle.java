@@ -2,6 +2,7 @@ package io.stitchgraph.oracle;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 
 /**
  * The rules for a history. The exports say which version each write received. They are checked against what clients
@@ -24,8 +25,8 @@ public final class Oracle {
         banChecker = new BanChecker(history, findings);
         removalChecker = new RemovalChecker(history, edgeWriteChecker, findings);
         for (StoredHistory.Segment segment : history.getSegments()) {
-            for (Removal removal : segment.removals()) {
-                addImpliedUnbans(removal);
+            if (!segment.removals().isEmpty()) {
+                addImpliedUnbans(history.getExport(segment.startVersion() - 1), segment);
             }
         }
         idChecker = new IdChecker(findings);
@@ -34,8 +35,12 @@ public final class Oracle {
     }
 
     /** The removal of a node is a decision that it is not banned, so a ban that is based on an earlier version skips it. */
-    private void addImpliedUnbans(Removal removal) {
-        for (String key : removal.getListedKeys()) {
+    private void addImpliedUnbans(FinalGraph before, StoredHistory.Segment segment) {
+        for (String key : new TreeSet<>(RemovalChecker.findRemovedKeys(before, segment))) {
+            Removal removal = segment.removals().stream()
+                    .filter(candidate -> candidate.getListedKeys().contains(key))
+                    .findFirst()
+                    .orElse(segment.removals().getFirst());
             if (referenceGraph.findComponent(key, removal.getVersion() - 1) != null) {
                 banChecker.addWrite(
                         new BanWrite(List.of(key), false, OptionalLong.empty(), List.of(), removal.outcome()), removal);
@@ -79,6 +84,11 @@ public final class Oracle {
     public void checkBanWrite(BanWrite write, Object evidence) {
         banChecker.addWrite(write, evidence);
         removalChecker.checkBanWrite(write, evidence);
+    }
+
+    /** Takes the count of a dry run that has read version. */
+    public void checkDryRun(Removal.Selector selector, long version, long edgeCount, Object evidence) {
+        removalChecker.checkDryRun(selector, version, edgeCount, evidence);
     }
 
     /** Applies the rules that need every write. */

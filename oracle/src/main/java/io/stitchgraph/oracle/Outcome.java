@@ -13,6 +13,11 @@ public record Outcome(
     /** The version of a write that failed or got no answer, and so may or may not have taken effect. */
     public static final long UNACKNOWLEDGED = Long.MAX_VALUE;
 
+    /** Returns the outcome of a copy of the write that no answer covers. */
+    public Outcome dropAcknowledgement() {
+        return new Outcome(startTime, endTime, priorAcknowledgedVersion, priorObservedVersion, UNACKNOWLEDGED);
+    }
+
     public boolean isAcknowledged() {
         return version != UNACKNOWLEDGED;
     }

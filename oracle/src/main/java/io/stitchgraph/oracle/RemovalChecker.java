@@ -87,6 +87,17 @@ final class RemovalChecker {
         }
     }
 
+    /** The count for a load depends on other writes, so it has only an upper bound. */
+    void checkDryRun(Removal.Selector selector, long version, long edgeCount, Object evidence) {
+        long namedCount = history.getExport(version).edgeVersions.entrySet().stream()
+                .filter(entry -> entry.getValue() <= version && selector.namesEdge(entry.getKey(), entry.getValue()))
+                .count();
+        findings.addCount("dry runs", 1);
+        if (selector instanceof Removal.Load ? edgeCount > namedCount : edgeCount != namedCount) {
+            findings.addViolation(Rule.REMOVALS, "expected removedEdgeCount=" + namedCount, evidence);
+        }
+    }
+
     /** Follows the last write. */
     void checkRemovals() {
         Segment previous = null;

@@ -87,7 +87,15 @@ final class BulkLoader {
         return requireNonNull(record.result(), record::toString).version();
     }
 
-    private String getId() {
+    List<TextEdge> getEdges() {
+        return edges;
+    }
+
+    boolean isDone() {
+        return status != null && status.record().state() == OperationRecord.State.DONE;
+    }
+
+    String getId() {
         return requireNonNull(status).record().formatPublicId();
     }
 
@@ -166,7 +174,7 @@ final class BulkLoader {
     }
 
     private BulkLoad createRecord() {
-        boolean isDone = status != null && status.record().state() == OperationRecord.State.DONE;
+        boolean isDone = isDone();
         BulkLoad.State state = isDone
                 ? BulkLoad.State.DONE
                 : isEnded() || finishingPartCount < partCount ? BulkLoad.State.FAILED : BulkLoad.State.UNKNOWN;

@@ -1,5 +1,6 @@
 package io.stitchgraph.simulation;
 
+import io.stitchgraph.oracle.Removal;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ServerStatus.LargeComponent;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -40,8 +42,7 @@ final class FinalAudit {
     void runAudit() {
         client.waitForAllCalls();
         checkProgress();
-        ExportAnswer export = readExport();
-        readEveryVersion(export);
+        readEveryVersion();
         readVersionsBeforeGaps();
         // A write that failed may still have been given a version during the reads.
         ExportAnswer lastExport = readExport();
@@ -98,8 +99,8 @@ final class FinalAudit {
     /** Checks progress, and every answer against the graph that the cluster has, whichever writes it is from. */
     void checkAnswers() {
         checkProgress();
-        readEveryVersion(readExport());
-        HistoryChecker.checkAnswers(client.createHistory().answers(), readExport(), cluster::getShardId);
+        readEveryVersion();
+        HistoryChecker.checkAnswers(client.createHistory(), readExport(), cluster::getShardId);
     }
 
     /** Each server takes a write for every shard, a ban and a fresh read. */
@@ -128,16 +129,33 @@ final class FinalAudit {
     }
 
     private ExportAnswer readExport() {
+        return readExport(ReadMode.FRESH);
+    }
+
+    private ExportAnswer readExport(ReadMode mode) {
         List<ChunkedExport> attempts = new ArrayList<>();
         client.retryCall(() -> {
-            attempts.add(new ChunkedExport(client, cluster.getServerIds().getFirst(), null, ReadMode.FRESH));
+            attempts.add(new ChunkedExport(client, cluster.getServerIds().getFirst(), null, mode));
             return attempts.getLast().waitForLastCall();
         });
         return attempts.getLast().getAnswer();
     }
 
-    /** Reads, at each version, the nodes that it changed, and then all nodes at the last version. */
-    private void readEveryVersion(ExportAnswer export) {
+    /** Between two removals the graph only grows, so the export of the version before each removal has its predecessors. */
+    private void readEveryVersion() {
+        long startVersion = 0;
+        for (long version : new TreeSet<>(client.createHistory().removals().stream()
+                .map(Removal::getVersion)
+                .toList())) {
+            readVersions(readExport(new ReadMode.Pinned(version - 1)), startVersion, List.of(version - 1, version));
+            startVersion = version;
+        }
+        ExportAnswer export = readExport();
+        readVersions(export, startVersion, List.of(export.version()));
+    }
+
+    /** Reads, at each version after startVersion, the nodes that it changed, and all nodes at each of fullVersions. */
+    private void readVersions(ExportAnswer export, long startVersion, List<Long> fullVersions) {
         Map<Long, Set<String>> keysByVersion = new TreeMap<>();
         export.edges()
                 .forEach(stored -> keysByVersion
@@ -149,7 +167,8 @@ final class FinalAudit {
                         .add(ban.key()));
         Set<String> allKeys = new LinkedHashSet<>();
         keysByVersion.values().forEach(allKeys::addAll);
-        keysByVersion.put(export.version(), allKeys);
+        keysByVersion.keySet().removeIf(version -> version <= startVersion);
+        fullVersions.forEach(version -> keysByVersion.put(version, allKeys));
 
         List<Integer> serverIds = cluster.getServerIds();
         List<Supplier<Call<Components>>> reads = new ArrayList<>();

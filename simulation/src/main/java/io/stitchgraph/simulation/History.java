@@ -12,15 +12,30 @@ import io.stitchgraph.oracle.GraphTotals;
 import io.stitchgraph.oracle.ListingKind;
 import io.stitchgraph.oracle.Outcome;
 import io.stitchgraph.oracle.PathChecker;
+import io.stitchgraph.oracle.Removal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that clients sent and received, as values. */
-record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<BulkLoad> loads, List<Answer> answers) {
+record History(
+        List<EdgeWrite> edgeWrites,
+        List<BanWrite> banWrites,
+        List<BulkLoad> loads,
+        List<Answer> answers,
+        List<Removal> removals,
+        List<Unblock> unblocks,
+        List<Skip> skips) {
     History() {
-        this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        this(
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>());
     }
 
     record TextEdge(String source, String target, String type) {
@@ -46,6 +61,11 @@ record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<BulkLo
 
     record EdgeWrite(List<TextEdge> edges, Outcome outcome) {}
 
+    record Unblock(List<String> keys, long version) {}
+
+    /** The edges that an acknowledged write has skipped for a block. A skipped ban counts as a self loop. */
+    record Skip(List<TextEdge> edges, Outcome outcome) {}
+
     /** A claim about the graph at one version. origin identifies the call. */
     sealed interface Answer {
         String origin();
@@ -58,6 +78,8 @@ record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<BulkLo
 
     /** check passes the answer of a search to the oracle, with origin as its evidence. */
     record SearchAnswer(String origin, long version, BiConsumer<PathChecker, String> check) implements Answer {}
+
+    record DryRunAnswer(String origin, long version, Removal.Selector selector, long edgeCount) implements Answer {}
 
     record AuditAnswer(String origin, long version, GraphTotals totals) implements Answer {}
 

@@ -8,6 +8,7 @@ import io.stitchgraph.oracle.FinalGraph;
 import io.stitchgraph.oracle.Findings;
 import io.stitchgraph.oracle.ItemChecker;
 import io.stitchgraph.oracle.Oracle;
+import io.stitchgraph.oracle.Removal;
 import io.stitchgraph.oracle.StoredHistory;
 import io.stitchgraph.simulation.History.Answer;
 import io.stitchgraph.simulation.History.AuditAnswer;
@@ -19,7 +20,12 @@ import io.stitchgraph.simulation.History.NodeAnswer;
 import io.stitchgraph.simulation.History.StoredEdge;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Passes a history to the {@link Oracle}, and throws at its first violation. */
 final class HistoryChecker {
@@ -30,7 +36,11 @@ final class HistoryChecker {
     private HistoryChecker() {}
 
     static void checkHistory(History history, ExportAnswer finalExport, ToIntFunction<String> getShardId) {
-        Oracle oracle = createOracle(finalExport, getShardId);
+        Oracle oracle = createOracle(history, finalExport, getShardId);
+        for (History.Skip skip : history.skips()) {
+            oracle.checkSkippedEdges(
+                    skip.edges().stream().map(HistoryChecker::convertEdge).toList(), skip.outcome(), skip.outcome());
+        }
         for (EdgeWrite write : history.edgeWrites()) {
             oracle.checkEdgeWrite(
                     write.edges().stream().map(HistoryChecker::convertEdge).toList(), write.outcome(), write.outcome());
@@ -42,8 +52,8 @@ final class HistoryChecker {
     }
 
     /** Takes finalExport as correct, for a history whose writes may have been lost. */
-    static void checkAnswers(List<Answer> answers, ExportAnswer finalExport, ToIntFunction<String> getShardId) {
-        checkAnswers(createOracle(finalExport, getShardId), answers, finalExport);
+    static void checkAnswers(History history, ExportAnswer finalExport, ToIntFunction<String> getShardId) {
+        checkAnswers(createOracle(history, finalExport, getShardId), history.answers(), finalExport);
     }
 
     private static void checkAnswers(Oracle oracle, List<Answer> answers, ExportAnswer finalExport) {
@@ -59,17 +69,37 @@ final class HistoryChecker {
         oracle.finishAnswerChecks();
     }
 
-    private static Oracle createOracle(ExportAnswer finalExport, ToIntFunction<String> getShardId) {
+    /** The answers must have a whole export of the version before each removal. */
+    private static Oracle createOracle(History history, ExportAnswer finalExport, ToIntFunction<String> getShardId) {
+        NavigableMap<Long, List<Removal>> removalsByVersion = history.removals().stream()
+                .collect(Collectors.groupingBy(Removal::getVersion, TreeMap::new, Collectors.toList()));
+        LongFunction<FinalGraph> findSegmentEnd = startVersion -> {
+            Long nextVersion = removalsByVersion.higherKey(startVersion);
+            return convertExport(nextVersion == null ? finalExport : findExport(history, nextVersion - 1), getShardId);
+        };
+        var stored = new StoredHistory(findSegmentEnd.apply(0));
+        removalsByVersion.forEach((version, removals) -> stored.addRemovals(removals, findSegmentEnd.apply(version)));
+        history.unblocks().forEach(unblock -> stored.addUnblock(unblock.keys(), unblock.version()));
+        return new Oracle(stored, FINDINGS);
+    }
+
+    private static ExportAnswer findExport(History history, long version) {
+        return history.answers().stream()
+                .flatMap(answer -> answer instanceof ExportAnswer export ? Stream.of(export) : Stream.empty())
+                .filter(export -> export.version() == version && export.shardId() == null && export.isComplete())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static FinalGraph convertExport(ExportAnswer export, ToIntFunction<String> getShardId) {
         var graph = new FinalGraph(FINDINGS);
-        finalExport
-                .edges()
+        export.edges()
                 .forEach(stored -> graph.addEdge(
                         getShardId.applyAsInt(stored.edge().source()), convertEdge(stored.edge()), stored.version()));
-        finalExport
-                .bans()
+        export.bans()
                 .forEach(ban ->
                         graph.addBanChange(getShardId.applyAsInt(ban.key()), ban.key(), ban.banned(), ban.version()));
-        return new Oracle(new StoredHistory(graph), FINDINGS);
+        return graph;
     }
 
     private static void checkAnswer(Oracle oracle, Answer answer) {
@@ -79,6 +109,8 @@ final class HistoryChecker {
             case ConnectedAnswer pair ->
                 checker.checkConnected(pair.first(), pair.second(), version, pair.connected(), pair);
             case History.SearchAnswer search -> search.check().accept(oracle.getPathChecker(), search.origin());
+            case History.DryRunAnswer dryRun ->
+                oracle.checkDryRun(dryRun.selector(), version, dryRun.edgeCount(), dryRun);
             case AuditAnswer audit -> checker.checkTotals(version, audit.totals(), audit);
             case NodeAnswer node -> {
                 checker.checkComponent(node.key(), version, node.componentId(), node.size(), node);

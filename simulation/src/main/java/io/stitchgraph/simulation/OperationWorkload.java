@@ -119,6 +119,10 @@ final class OperationWorkload {
         });
     }
 
+    List<BulkLoader> listDoneLoads() {
+        return loaders.stream().filter(BulkLoader::isDone).toList();
+    }
+
     Map<String, Long> getCounters() {
         return counters;
     }

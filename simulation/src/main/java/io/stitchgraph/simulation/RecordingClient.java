@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,8 @@ final class RecordingClient {
     private final List<Call<?>> calls = new ArrayList<>();
     /** Each adds a record whose outcome was not known when its request was sent. */
     private final List<Consumer<History>> recorders = new ArrayList<>();
+
+    private final List<Consumer<History>> operationRecorders = new ArrayList<>();
 
     RecordingClient(GraphCluster cluster) {
         this.cluster = cluster;
@@ -99,10 +102,30 @@ final class RecordingClient {
         recordWrite(
                 call,
                 edges,
-                edges.stream().map(TextEdge::source).toList(),
+                result -> selectEdges(edges, getComponents.apply(result), /* isSkipped= */ false).stream()
+                        .map(TextEdge::source)
+                        .toList(),
                 result -> getComponents.apply(result).stamp().version(),
-                (history, outcome) -> history.edgeWrites().add(new History.EdgeWrite(edges, outcome)));
+                (history, outcome) -> {
+                    Components result = call.isSuccessful() ? getComponents.apply(call.getResult()) : null;
+                    if (result == null || result.skippedEdges().isEmpty()) {
+                        history.edgeWrites().add(new History.EdgeWrite(edges, outcome));
+                        return;
+                    }
+                    history.skips().add(new History.Skip(selectEdges(edges, result, /* isSkipped= */ true), outcome));
+                    history.edgeWrites()
+                            .add(new History.EdgeWrite(selectEdges(edges, result, /* isSkipped= */ false), outcome));
+                    // An earlier attempt of the gateway may have stored all edges before the block.
+                    history.edgeWrites().add(new History.EdgeWrite(edges, outcome.dropAcknowledgement()));
+                });
         return call.addSuccessHandler(result -> recordComponents(call, checkKeys, getComponents.apply(result)));
+    }
+
+    static List<TextEdge> selectEdges(List<TextEdge> edges, Components result, boolean isSkipped) {
+        return IntStream.range(0, edges.size())
+                .filter(index -> result.skippedEdges().contains(index) == isSkipped)
+                .mapToObj(edges::get)
+                .toList();
     }
 
     /** Sends a ban without a version, or an unban that is based on the highest version that any answer has named. */
@@ -133,15 +156,30 @@ final class RecordingClient {
         Call<BanResult> call = basedOnVersion.isPresent()
                 ? sendRead(name, serverId, new ReadMode.Pinned(basedOnVersion.getAsLong()), timeoutMillis, request)
                 : sendCall(name, serverId, timeoutMillis, request);
-        recordWrite(call, keys, keys, BanResult::version, (history, outcome) -> {
-            List<String> skippedKeys = call.isSuccessful()
-                    ? call.getResult().skippedKeys().stream()
-                            .map(Keys::decodeKey)
-                            .toList()
-                    : List.of();
-            history.banWrites().add(new BanWrite(keys, banned, basedOnVersion, skippedKeys, outcome, idempotencyKey));
+        recordWrite(call, keys, result -> omitBlockedKeys(keys, result), BanResult::version, (history, outcome) -> {
+            BanResult result = call.isSuccessful() ? call.getResult() : new BanResult(0, List.of());
+            List<String> skippedKeys = omitBlockedKeys(
+                    result.skippedKeys().stream().map(Keys::decodeKey).toList(), result);
+            history.banWrites()
+                    .add(new BanWrite(
+                            omitBlockedKeys(keys, result),
+                            banned,
+                            basedOnVersion,
+                            skippedKeys,
+                            outcome,
+                            idempotencyKey));
+            result.blockedKeys().stream()
+                    .map(Keys::decodeKey)
+                    .forEach(key ->
+                            history.skips().add(new History.Skip(List.of(new TextEdge(key, key, "ban")), outcome)));
         });
         return call;
+    }
+
+    private static List<String> omitBlockedKeys(List<String> keys, BanResult result) {
+        List<String> blockedKeys =
+                result.blockedKeys().stream().map(Keys::decodeKey).toList();
+        return keys.stream().filter(key -> !blockedKeys.contains(key)).toList();
     }
 
     Call<Connected> readConnected(int serverId, String first, String second, ReadMode mode, long timeoutMillis) {
@@ -221,6 +259,18 @@ final class RecordingClient {
         recorders.add(history -> history.loads().add(load.get()));
     }
 
+    /** Adds a removal or an unblock that is done. */
+    void addOperation(Consumer<History> recorder) {
+        operationRecorders.add(recorder);
+    }
+
+    /** Returns a client that knows only the removals and unblocks of this one. */
+    RecordingClient createSuccessor() {
+        var successor = new RecordingClient(cluster);
+        successor.operationRecorders.addAll(operationRecorders);
+        return successor;
+    }
+
     <T> Call<T> waitForCall(Call<T> call) {
         cluster.getScheduler().runUntil(call::isDone, RETRY_TIMEOUT);
         return call;
@@ -251,6 +301,7 @@ final class RecordingClient {
     History createHistory() {
         var history = new History();
         recorders.forEach(recorder -> recorder.accept(history));
+        operationRecorders.forEach(recorder -> recorder.accept(history));
         return history;
     }
 
@@ -287,14 +338,14 @@ final class RecordingClient {
     private <T> void recordWrite(
             Call<T> call,
             List<?> items,
-            List<String> owningKeys,
+            Function<T, List<String>> getOwningKeys,
             ToLongFunction<T> getVersion,
             BiConsumer<History, Outcome> recorder) {
         call.addSuccessHandler(result -> {
             long version = getVersion.applyAsLong(result);
             LOGGER.debug("{} was acknowledged at version={}: {}", call, version, items);
             versions.recordWrite(call.toString(), call.getStartNanos(), call.getEndNanos(), version);
-            checkShardMajorities(call, owningKeys);
+            checkShardMajorities(call, getOwningKeys.apply(result));
         });
         recorders.add(history -> {
             if (call.isStarted()) {

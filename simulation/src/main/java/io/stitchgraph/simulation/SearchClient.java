@@ -92,7 +92,10 @@ final class SearchClient {
                 client.getVersions().recordRead(call.toString(), call.getStartNanos(), call.getEndNanos(), mode, stamp);
                 PathAnswer answer = decodePath(path);
                 List<io.stitchgraph.oracle.Edge> ownEdges =
-                        edges.stream().map(HistoryChecker::convertEdge).toList();
+                        RecordingClient.selectEdges(edges, call.getResult().components(), /* isSkipped= */ false)
+                                .stream()
+                                .map(HistoryChecker::convertEdge)
+                                .toList();
                 addCheck(
                         call,
                         version,

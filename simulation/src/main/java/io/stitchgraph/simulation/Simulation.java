@@ -22,6 +22,7 @@ final class Simulation {
     private static final double UNEVEN_RESTORE_PROBABILITY = 0.2;
 
     private static final double OPERATIONS_PROBABILITY = 0.5;
+    private static final double REMOVALS_PROBABILITY = 0;
     private static final double TARGETED_FAULTS_PROBABILITY = 0.5;
     private static final double LEGACY_RUNS_PROBABILITY = 0.25;
 
@@ -31,6 +32,7 @@ final class Simulation {
     private final SplittableRandom operationRandom;
 
     private final SplittableRandom targetRandom;
+    private final SplittableRandom removalRandom;
 
     /** Whether the seed may have operations, {@link TargetedFaults} and {@link LegacyRuns}. */
     private final boolean hasExtensions;
@@ -63,6 +65,7 @@ final class Simulation {
         this.hasExtensions = hasExtensions;
         operationRandom = new SplittableRandom(~seed);
         targetRandom = new SplittableRandom(~seed).split();
+        removalRandom = new SplittableRandom(seed).split().split();
         hasOperations = hasExtensions && Draws.drawChance(operationRandom, OPERATIONS_PROBABILITY);
         random = new SplittableRandom(seed);
         config = SimulationConfig.drawConfig(random.split(), possibleFaults);
@@ -121,14 +124,18 @@ final class Simulation {
         if (hasExtensions && Draws.drawChance(targetRandom, TARGETED_FAULTS_PROBABILITY)) {
             new TargetedFaults(cluster, faults, config, targetRandom.split()).pollActivities();
         }
+        var removals = new RemovalWorkload(cluster, client, workload, operations, removalRandom, config.faults());
         if (hasExtensions && Draws.drawChance(targetRandom, LEGACY_RUNS_PROBABILITY)) {
             workload.disableNeighborListings();
             faults.convertRunsAtRestarts(targetRandom.split());
+        } else if (hasExtensions && Draws.drawChance(removalRandom, REMOVALS_PROBABILITY)) {
+            removals.startRemovals();
         }
         cluster.getScheduler().runFor(config.duration());
 
         faults.stopFaults();
         operations.stopOperations();
+        removals.stopRemovals();
         // The cluster must recover under load, and also without any write to prompt it.
         cluster.getScheduler().schedule(Draws.drawMillis(random, 1, 3_000).toNanos(), workload::stopCalls);
         cluster.waitUntil("every placement change is finished", RECOVERY_TIMEOUT, faults::isPlacementSettled);
@@ -137,23 +144,25 @@ final class Simulation {
         cluster.waitUntilReady();
         workload.stopCalls();
         operations.finishOperations();
+        removals.finishRemovals();
         cluster.waitUntil(
                 () -> "these files are deleted: " + LeftoverFiles.listPaths(cluster),
                 RECOVERY_TIMEOUT,
                 () -> LeftoverFiles.listPaths(cluster).isEmpty());
         workload.listNeighborsOfTargets();
         new FinalAudit(cluster, client).runAudit();
-        if (hasOperations) {
+        if (hasOperations || removals.hasStarted()) {
             operations.checkRootTotals();
         }
 
         Map<String, Long> counters = new TreeMap<>(cluster.sumCounters());
         counters.putAll(operations.getCounters());
+        counters.putAll(removals.getCounters());
         List<Long> gapTimes = client.getVersions().listGapTimes();
         faults.getRecoveryCauses().checkGaps(gapTimes);
         counters.put("version_gaps", (long) gapTimes.size());
         if (Draws.drawChance(random, UNEVEN_RESTORE_PROBABILITY)) {
-            boolean isServing = new UnevenRestore(cluster, random.split()).runRestore();
+            boolean isServing = new UnevenRestore(cluster, client, random.split()).runRestore();
             counters.put(isServing ? "uneven_restores_served" : "uneven_restores_refused", 1L);
         }
         faults.getFaultCounts().forEach((name, count) -> counters.put("fault_" + name.toLowerCase(Locale.ROOT), count));

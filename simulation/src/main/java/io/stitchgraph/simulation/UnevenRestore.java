@@ -35,10 +35,10 @@ final class UnevenRestore {
     private final RecordingClient writer;
     private final List<Write> writes = new ArrayList<>();
 
-    UnevenRestore(GraphCluster cluster, SplittableRandom random) {
+    UnevenRestore(GraphCluster cluster, RecordingClient earlierClient, SplittableRandom random) {
         this.cluster = cluster;
         this.random = random;
-        writer = new RecordingClient(cluster);
+        writer = earlierClient.createSuccessor();
     }
 
     /** Returns true if the restored cluster serves, and false if it refuses. */
@@ -65,7 +65,7 @@ final class UnevenRestore {
         serverIds.forEach(cluster::startServer);
         cluster.getScheduler().runFor(RECOVERY_DURATION);
 
-        var client = new RecordingClient(cluster);
+        RecordingClient client = writer.createSuccessor();
         boolean isServing = cluster.isReady();
         if (isServing) {
             new FinalAudit(cluster, client).checkAnswers();

@@ -102,6 +102,20 @@ final class LabelForest {
         return isPresent(record) ? record : NULL;
     }
 
+    /** Returns the last version up to version that has removed the node whose newest record is newest, or 0. */
+    long findLastRemoval(long newest, long version) {
+        for (long record = newest; record != NULL; record = records.getPredecessor(record)) {
+            long recordVersion = records.getVersion(record);
+            if (records.isTombstone(record)
+                    && recordVersion <= version
+                    && selectNode(newest, recordVersion) == NULL
+                    && selectNode(newest, recordVersion - 1) != NULL) {
+                return recordVersion;
+            }
+        }
+        return 0;
+    }
+
     /** Returns the version since which the node of a record has existed without interruption. */
     long findFirstVersion(long node) {
         long firstVersion = records.getVersion(node);

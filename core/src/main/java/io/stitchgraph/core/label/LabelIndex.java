@@ -164,6 +164,12 @@ public final class LabelIndex {
                 : MemberLister.listMembers(forest, label, version, position, limit);
     }
 
+    /** Returns the last removal of a node up to version, which counts as a decision that it is not banned, or NONE. */
+    public BanDecision findLastRemoval(byte[] key, long version) {
+        long newest = forest.getChains().findNewest(key, 0, key.length, partitioner.hashKey(key));
+        return BanDecision.createFor(/* banned= */ false, forest.findLastRemoval(newest, version));
+    }
+
     /** Returns the first version of a node that exists at version, since it was last absent. */
     public long findFirstVersion(byte[] key, long version) {
         return forest.findFirstVersion(forest.findNode(key, 0, key.length, partitioner.hashKey(key), version));

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
  * @param requestHash the same in all copies that a client sent of the request, or {@link #NO_REQUEST_HASH}
  * @param firstResolvedVersion a version older than any at which an attempt can have taken effect
  * @param resolvedVersion the oldest version at which a fact in targets was read
+ * @param removalVersion at least the version of each removal up to resolvedVersion
  * @param ticket that of the last refusal, or {@link #NO_TICKET}
  */
 public record BanGroupRequest(
@@ -20,6 +21,7 @@ public record BanGroupRequest(
         long requestHash,
         long firstResolvedVersion,
         long resolvedVersion,
+        long removalVersion,
         boolean banned,
         OptionalLong basedOnVersion,
         long ticket,
@@ -28,11 +30,8 @@ public record BanGroupRequest(
     public static final long NO_TICKET = 0;
     public static final long NO_REQUEST_HASH = 0;
 
-    /** A key, and the {@code GraphChanges} record that the leader logs if the node's state has to flip.
-     *
-     * @param wasBanned the state that the lookup has found, which tells the leader of a ban that a removal has ended
-     */
-    public record Target(byte[] key, boolean wasBanned, byte[] change) {}
+    /** A key, and the {@code GraphChanges} record that the leader logs if the node's state has to flip. */
+    public record Target(byte[] key, byte[] change) {}
 
     /**
      * Why an attempt has no effect.
@@ -63,10 +62,11 @@ public record BanGroupRequest(
                 reader.readLong(),
                 reader.readVarint(),
                 reader.readVarint(),
+                reader.readVarint(),
                 reader.readBoolean(),
                 reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty(),
                 reader.readLong(),
-                reader.readList(in -> new Target(in.readBytes(), in.readBoolean(), in.readBytes())));
+                reader.readList(in -> new Target(in.readBytes(), in.readBytes())));
     }
 
     @Override
@@ -74,14 +74,12 @@ public record BanGroupRequest(
         writer.writeLong(writeId)
                 .writeLong(requestHash)
                 .writeVarint(firstResolvedVersion)
-                .writeVarint(resolvedVersion);
+                .writeVarint(resolvedVersion)
+                .writeVarint(removalVersion);
         writer.writeBoolean(banned).writeBoolean(basedOnVersion.isPresent());
         basedOnVersion.ifPresent(writer::writeVarint);
         writer.writeLong(ticket)
                 .writeList(
-                        targets,
-                        (target, out) -> out.writeBytes(target.key())
-                                .writeBoolean(target.wasBanned())
-                                .writeBytes(target.change()));
+                        targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()));
     }
 }

@@ -67,10 +67,11 @@ class MessageCodecTest {
                             -9,
                             3,
                             4,
+                            1,
                             true,
                             OptionalLong.of(2),
                             -7,
-                            List.of(new BanGroupRequest.Target(new byte[] {65}, true, new byte[] {3})))),
+                            List.of(new BanGroupRequest.Target(new byte[] {65}, new byte[] {3})))),
             new CallRequest(
                     1,
                     2,

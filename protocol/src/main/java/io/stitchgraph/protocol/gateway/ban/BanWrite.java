@@ -138,7 +138,6 @@ public final class BanWrite extends Request<BanResult> {
         private final long writeId = services.context().platform().random().nextLong();
         private List<byte[]> shardKeys = List.of();
         private long[] labels = {};
-        private boolean[] banStates = {};
         private BanGroupRequest.Target[] resolvedTargets = {};
         private Lookups.At at = Lookups.At.ANY_VERSION;
         private long firstResolvedVersion = WriteBatch.NO_LOOKUPS;
@@ -169,7 +168,6 @@ public final class BanWrite extends Request<BanResult> {
             at = new Lookups.At(Math.max(minVersion, services.context().view().getLatestVersion()), true);
             shardKeys = unresolvedKeys;
             labels = new long[shardKeys.size()];
-            banStates = new boolean[shardKeys.size()];
             resolvedTargets = new BanGroupRequest.Target[shardKeys.size()];
             resolvedVersion = WriteBatch.NO_LOOKUPS;
             pendingKeyCount = shardKeys.size();
@@ -188,7 +186,6 @@ public final class BanWrite extends Request<BanResult> {
         public void handleNode(int index, long label, boolean wasBanned, long readVersion) {
             resolvedVersion = Math.min(resolvedVersion, readVersion);
             labels[index] = label;
-            banStates[index] = wasBanned;
             if (label == Labels.NONE || services.heavyCache().isHeavy(label)) {
                 handleSummary(index, null, readVersion);
             } else {
@@ -202,7 +199,7 @@ public final class BanWrite extends Request<BanResult> {
             byte[] key = shardKeys.get(index);
             var change = new ByteWriter(32 + key.length);
             GraphChanges.writeBanChange(change, new Endpoint(key, labels[index], summary), banned);
-            resolvedTargets[index] = new BanGroupRequest.Target(key, banStates[index], change.toByteArray());
+            resolvedTargets[index] = new BanGroupRequest.Target(key, change.toByteArray());
             if (--pendingKeyCount == 0) {
                 firstResolvedVersion = Math.min(firstResolvedVersion, resolvedVersion);
                 sendAttempt(Arrays.asList(resolvedTargets), BanGroupRequest.NO_TICKET);
@@ -225,6 +222,7 @@ public final class BanWrite extends Request<BanResult> {
                     requestHash,
                     firstResolvedVersion,
                     resolvedVersion,
+                    targets.isEmpty() ? 0 : services.recentChanges().boundLastRemoval(resolvedVersion),
                     banned,
                     basedOnVersion,
                     ticket,

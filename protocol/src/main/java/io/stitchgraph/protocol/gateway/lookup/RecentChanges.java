@@ -4,6 +4,7 @@ import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.core.delta.ChangeDigest;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.message.VersionMarkers;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class RecentChanges {
 
     private final List<Change> changes = new ArrayList<>();
     private final CoveredVersions versions = new CoveredVersions(() -> dropOldest(changes.size()));
+    private VersionMarkers markers = VersionMarkers.NONE;
     private int byteCount;
 
     /** Returns the newest version that the root's leader has published to this server. */
@@ -39,7 +41,15 @@ public final class RecentChanges {
         return versions.getLastVersion();
     }
 
+    /** Returns a version from that of the last removal up to version, or 0 if there is none, to version. */
+    public long boundLastRemoval(long version) {
+        return markers.version() < version ? version : Math.min(version, markers.lastRemovalVersion());
+    }
+
     public void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
+        if (versionUpdate.shipping().markers().version() > markers.version()) {
+            markers = versionUpdate.shipping().markers();
+        }
         if (!versions.addVersionUpdate(versionUpdate)) {
             return;
         }

@@ -60,6 +60,12 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
     private int pendingPartCount;
     private long version;
 
+    /** The lowest version of a stored part. */
+    private long firstVersion = Long.MAX_VALUE;
+
+    /** After an expiry, at least the version of each of this round's lookups, and so of each removal before its parts. */
+    private long lookupVersion;
+
     EdgeWrite(
             Services services,
             Appends appends,
@@ -118,6 +124,8 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
         Resolution round = getResolution();
         if (check == null) {
             releaseItems(edges.size(), round.getPairCount());
+        } else {
+            lookupVersion = services.context().view().getLatestVersion();
         }
         defaultShardId = appends.getSelector()
                 .findDefaultShard(round.getKeys(), services.clock().getNanoTime());
@@ -154,6 +162,7 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
     @Override
     public void handleStored(long storedVersion) {
         version = Math.max(version, storedVersion);
+        firstVersion = Math.min(firstVersion, storedVersion);
         finishPart();
     }
 
@@ -204,7 +213,11 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
             return;
         }
         NodeReader reader = startCheck();
-        if (expiredEdges == null) {
+        if (expiredEdges == null && services.recentChanges().boundLastRemoval(lookupVersion) > firstVersion) {
+            // The write's version must have the parts of the earlier rounds too.
+            firstVersion = Long.MAX_VALUE;
+            resolveEdges(edges);
+        } else if (expiredEdges == null) {
             services.context().view().observeVersion(version);
             timer.startStep(TimedStep.CHECK);
             reader.readAt(version, this);

@@ -28,7 +28,6 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
     private final List<byte[]> keys;
     private int pendingPartCount;
     private long version;
-    private boolean hasAppended;
 
     NodeWrite(Services services, List<byte[]> keys, Callback<Long> callback) {
         super(callback);
@@ -36,17 +35,25 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
         this.keys = keys;
     }
 
+    /** An older lookup could find a node whose removal was done before this write began. */
     @Override
     public void start() {
+        services.readVersions().confirmVersion(this);
+    }
+
+    @Override
+    public void handleConfirmation(ReadVersions.Confirmation confirmation) {
+        if (isDone()) {
+            return;
+        }
         Map<Integer, List<byte[]>> keysByShard =
                 services.context().partitioner().groupByShard(keys);
         pendingPartCount = keysByShard.size();
-        keysByShard.forEach((shardId, shardKeys) -> startPart(shardId, shardKeys, 0));
+        keysByShard.forEach((shardId, shardKeys) -> startPart(shardId, shardKeys, confirmation.version()));
     }
 
     private void startPart(int shardId, List<byte[]> shardKeys, long minVersion) {
         Blocks blocks = services.blocks();
-        blocks.requireVersion(minVersion);
         if (shardKeys.stream().noneMatch(blocks::isBlocked)) {
             new Part(shardId, shardKeys).resolveKeys(minVersion);
             return;
@@ -65,20 +72,9 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
     private void finishPart(long partVersion) {
         version = Math.max(version, partVersion);
         services.context().view().observeVersion(version);
-        if (--pendingPartCount > 0) {
-            return;
-        }
-        if (hasAppended) {
+        if (--pendingPartCount == 0) {
             complete(version);
-        } else {
-            // The replicas that have answered may lack writes that were acknowledged before this one began.
-            services.readVersions().confirmVersion(this);
         }
-    }
-
-    @Override
-    public void handleConfirmation(ReadVersions.Confirmation confirmation) {
-        complete(Math.max(version, confirmation.version()));
     }
 
     @Override
@@ -140,9 +136,9 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
 
         private void handleAssignment(CallResponse response) {
             if (response.status() == CallResponse.Status.OK) {
-                hasAppended = true;
                 finishPart(response.value());
             } else {
+                services.blocks().requireVersion(response.value());
                 startPart(shardId, shardKeys, response.value());
             }
         }

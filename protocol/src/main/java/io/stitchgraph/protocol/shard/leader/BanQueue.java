@@ -41,8 +41,8 @@ import java.util.stream.Stream;
  *       the queue. That proves that the request had not failed when it got that position, so a request that begins
  *       after its failure is decided later.
  *   <li>A copy of a request is no decision for a key that has the request's receipt. Two copies share no round.
- *   <li>A removal ends a ban without a decision. A write that takes effect was resolved after the last removal, so its
- *       lookups show that.
+ *   <li>The removal of a node counts as an unban request, which only the labels have. A write that was resolved before
+ *       the last removal expires.
  * </ul>
  */
 final class BanQueue {
@@ -242,7 +242,7 @@ final class BanQueue {
             }
             roundTask.runWithin(isRoundRequested ? 0 : RETRY_NANOS);
             isRoundRequested = false;
-            if (decisions != null && addUnrecordedDecisions(keys, decisions)) {
+            if (decisions != null && addUnrecordedDecisions(keys, decisions) && addRemovals(round, decisions)) {
                 decideRound(round, decisions);
             }
         });
@@ -264,15 +264,35 @@ final class BanQueue {
         return true;
     }
 
+    /** Adds the removals of the round's nodes. Returns false if the labels do not have them yet. */
+    private boolean addRemovals(List<Waiter> round, Map<ByteBuffer, BanDecision> decisions) {
+        long version = round.stream()
+                .mapToLong(waiter -> waiter.write.removalVersion())
+                .max()
+                .orElse(0);
+        if (version == 0) {
+            return true;
+        }
+        if (!follower.hasApplied(version)) {
+            follower.waitForVersion(version, roundTask::runSoon);
+            return false;
+        }
+        LabelIndex labels = follower.getLabels().getIndex(version);
+        round.stream()
+                .flatMap(waiter -> waiter.write.targets().stream())
+                .map(BanGroupRequest.Target::key)
+                .forEach(key -> decisions.merge(
+                        ByteBuffer.wrap(key), labels.findLastRemoval(key, version), BanDecision::mergeWith));
+        return true;
+    }
+
     private void decideRound(List<Waiter> round, Map<ByteBuffer, BanDecision> decisions) {
         // A later attempt may have replaced a waiter while the decisions were read.
         round.removeIf(waiter -> !waiter.equals(waiters.get(waiter.write.writeId())));
         Map<ByteBuffer, Lock> locks = new HashMap<>();
         for (Waiter waiter : round) {
-            List<BanDecision> previous = waiter.write.targets().stream()
-                    .map(target -> decisions
-                            .getOrDefault(ByteBuffer.wrap(target.key()), BanDecision.NONE)
-                            .dropRemovedBan(target.wasBanned(), waiter.write.resolvedVersion()))
+            List<BanDecision> previous = waiter.keys.stream()
+                    .map(key -> decisions.getOrDefault(key, BanDecision.NONE))
                     .toList();
             boolean banned = waiter.write.banned();
             long basedOnVersion = waiter.write.basedOnVersion().orElse(Long.MAX_VALUE);

@@ -216,9 +216,12 @@ public final class SalvageScan {
         return Stream.of(new BanChange(key, banned, previousVersion + 1));
     }
 
+    /** Omits a ban that the removal of its node has ended. */
     private BanDecision mergeWithLabels(byte[] key, BanDecision stored) {
-        BanDecision changes = index.findLastBanChanges(key, labelVersion);
-        return stored.dropRemovedBan(changes.isBanned(), labelVersion).mergeWith(changes);
+        boolean isRemoved =
+                stored.banVersion() < index.findLastRemoval(key, labelVersion).unbanVersion();
+        return new BanDecision(isRemoved ? 0 : stored.banVersion(), stored.unbanVersion())
+                .mergeWith(index.findLastBanChanges(key, labelVersion));
     }
 
     private void sendBans(@Nullable Slice<byte[]> keys, BiFunction<byte[], BanDecision, Stream<BanChange>> toChanges) {

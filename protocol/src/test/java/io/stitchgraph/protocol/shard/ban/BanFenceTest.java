@@ -51,6 +51,7 @@ class BanFenceTest {
                 BanGroupRequest.NO_REQUEST_HASH,
                 firstResolvedVersion,
                 7,
+                0,
                 true,
                 OptionalLong.empty(),
                 BanGroupRequest.NO_TICKET,

@@ -225,13 +225,14 @@ class ShardLeaderTest {
 
     private void sendBanAttempt(long writeId, long callId, long ticket, boolean banned, String... keys) {
         List<BanGroupRequest.Target> targets = Stream.of(keys)
-                .map(key -> new BanGroupRequest.Target(key.getBytes(UTF_8), true, new byte[] {1}))
+                .map(key -> new BanGroupRequest.Target(key.getBytes(UTF_8), new byte[] {1}))
                 .toList();
         var attempt = new BanGroupRequest(
                 writeId,
                 BanGroupRequest.NO_REQUEST_HASH,
                 0,
                 BAN_RESOLVED_VERSION,
+                /* removalVersion= */ 0,
                 banned,
                 OptionalLong.of(0),
                 ticket,
