@@ -87,9 +87,10 @@ final class GatewayLoop implements Gateway.Administration {
         queuedBatchCount.incrementAndGet();
         context.platform().loop().execute(() -> {
             queuedBatchCount.decrementAndGet();
+            Gateway receiver = getGateway();
             applySnapshot(newSnapshot);
             events.forEach(event -> event.accept(this));
-            writeCostInFlight = getGateway().getWriteCostInFlight();
+            writeCostInFlight = receiver.getWriteCostInFlight();
         });
     }
 
