@@ -27,6 +27,10 @@ public final class CacheBudget {
         return usedBytes;
     }
 
+    public long getFreeBytes() {
+        return getMaxBytes() - usedBytes;
+    }
+
     /** Sets the memory that the indexes leave. */
     public void setSpareBytes(long byteCount) {
         spareBytes = byteCount;
@@ -41,7 +45,7 @@ public final class CacheBudget {
 
     /** Returns whether entry fits, which then counts until it is released or evicted. */
     public boolean reserveEntry(Entry entry) {
-        if (entry.getByteCount() > getMaxBytes() - usedBytes) {
+        if (entry.getByteCount() > getFreeBytes()) {
             return false;
         }
         entries.add(entry);

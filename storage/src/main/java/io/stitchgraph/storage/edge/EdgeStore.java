@@ -171,18 +171,24 @@ public final class EdgeStore implements AutoCloseable {
     public void addBatch(byte[] array, int offset, int length) {
         requireOpen();
         readBatch(array, offset, length, /* addsEdges= */ true);
+        content.getRepeatCache().addBatch(array, offset, length);
     }
 
     /**
-     * Passes a copy of the {@link EdgeBatch} in a range of array without entries that this store's files make redundant.
+     * Passes a copy of the {@link EdgeBatch} in a range of array without entries that this store makes redundant.
      * Adding either batch has the same effect on this store, and on any that has had the same additions. So one replica
      * can search for all. The callbacks run in the order of the calls. A store that cannot be read drops nothing.
      */
     public void dropRepeats(byte[] array, int offset, int length, Consumer<byte[]> callback) {
         readBatch(array, offset, length, /* addsEdges= */ false);
         content.requestFilters(KeyFilter.Kind.SORT_KEYS);
-        var filter = new RepeatFilter(
-                context, new RepeatLookup(isReadable() ? content.listReadableRuns() : List.of(), content.getHistory()));
+        var filter = isReadable()
+                ? new RepeatFilter(
+                        context,
+                        content.listReadableRuns(),
+                        content.getHistory(),
+                        content.getRepeatCache().requestTable())
+                : new RepeatFilter(context, List.of(), content.getHistory(), null);
         scope.submitTask(
                 context.repeatWorker,
                 () -> filter.filterBatch(array, offset, length),

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FilterCache {
     /** The filters are dropped after one to two such periods without a request. */
-    private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
+    static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 

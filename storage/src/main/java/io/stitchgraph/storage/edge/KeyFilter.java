@@ -78,17 +78,21 @@ final class KeyFilter {
 
     boolean mayContainKey(long key) {
         long hash = HashCommon.murmurHash3(key);
-        return findMissingBits(findWordIndex(key, hash), hash) == 0;
+        return findMissingBits(selectWordIndex(findPartition(key), hash), hash) == 0;
     }
 
     /**
-     * Sets flag in those of flags[start, end) whose element of keys the filter accepts. The second loop has no branch that
+     * Sets flag in those of flags[start, end) whose element of the ascending keys the filter accepts. The second loop has no branch that
      * depends on a word, so its cache misses overlap.
      */
     void flagKeys(long[] keys, int start, int end, long[] flags, long flag) {
         var selectedWords = new int[end - start];
+        int partition = findPartition(keys[start]);
         for (int index = start; index < end; index++) {
-            selectedWords[index - start] = findWordIndex(keys[index], HashCommon.murmurHash3(keys[index]));
+            while (partition + 1 < firstKeys.length && firstKeys[partition + 1] <= keys[index]) {
+                partition++;
+            }
+            selectedWords[index - start] = selectWordIndex(partition, HashCommon.murmurHash3(keys[index]));
         }
         for (int index = start; index < end; index++) {
             long missingBits = findMissingBits(selectedWords[index - start], HashCommon.murmurHash3(keys[index]));
@@ -97,9 +101,12 @@ final class KeyFilter {
     }
 
     /** A key before the first partition is tested in that one. */
-    private int findWordIndex(long key, long hash) {
+    private int findPartition(long key) {
         int match = Arrays.binarySearch(firstKeys, key);
-        int partition = Math.max(0, match >= 0 ? match : -match - 2);
+        return Math.max(0, match >= 0 ? match : -match - 2);
+    }
+
+    private int selectWordIndex(int partition, long hash) {
         int start = wordIndexes[partition];
         return start + selectWord(hash, wordIndexes[partition + 1] - start);
     }

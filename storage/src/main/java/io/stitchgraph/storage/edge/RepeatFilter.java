@@ -1,16 +1,16 @@
 package io.stitchgraph.storage.edge;
 
-import io.stitchgraph.platform.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies an {@link EdgeBatch} without its repeats, for one call of {@link EdgeStore#dropRepeats}. It looks the entries up
- * in sorted order, so that it passes through each file and its index once. Runs on a worker.
+ * in the table of fingerprints, and the remaining ones in the files. Runs on the repeat worker.
  */
 final class RepeatFilter {
     /** With files beyond the page cache, writing a repeat is faster than finding it. This bounds a batch's delay. */
@@ -19,89 +19,111 @@ final class RepeatFilter {
     private static final int ENTRIES_PER_CLOCK_READ = 32;
 
     private final StoreContext context;
-    private final RepeatLookup lookup;
+    private final List<FileRun> runs;
+    private final EdgeHistory history;
+    private final @Nullable FingerprintTable table;
     private final long startNanos;
     private final EdgeView entry = new EdgeView();
-
-    // These are indexed by an entry's ordinal among those that are searched.
-    private final LongArrayList sortKeys = new LongArrayList();
-    private final LongArrayList versions = new LongArrayList();
-    private final IntArrayList offsets = new IntArrayList();
-
-    /** The offsets of the repeats, from the start of the batch. */
-    private final BitSet repeatOffsets = new BitSet();
+    private final BitSet repeatIndexes = new BitSet();
 
     /** Called on the event loop. */
-    RepeatFilter(StoreContext context, RepeatLookup lookup) {
+    RepeatFilter(StoreContext context, List<FileRun> runs, EdgeHistory history, @Nullable FingerprintTable table) {
         this.context = context;
-        this.lookup = lookup;
+        this.runs = runs;
+        this.history = history;
+        this.table = table;
         startNanos = context.loop.getNanoTime();
     }
 
     byte[] filterBatch(byte[] array, int offset, int length) {
-        EdgeBatch.readBatch(array, offset, length, this::indexEntries);
-        int searchedCount = findRepeats(array, offset);
-        context.repeatRate.recordSearch(searchedCount, repeatOffsets.cardinality());
-        if (repeatOffsets.isEmpty()) {
+        var entries = new BatchIndex(array, offset, length);
+        long[] fingerprints = table == null ? LongArrays.EMPTY_ARRAY : table.computeFingerprints(entries);
+        var searchedIndexes = new IntArrayList();
+        for (int index = 0; index < entries.getCount(); index++) {
+            if (table != null && isRepeatOf(table.findVersion(fingerprints, index), entries, index)) {
+                repeatIndexes.set(index);
+            } else if (context.repeatRate.selectEntry()) {
+                searchedIndexes.add(index);
+            }
+        }
+        searchFiles(entries, searchedIndexes, fingerprints);
+        if (repeatIndexes.isEmpty()) {
             return Arrays.copyOfRange(array, offset, offset + length);
         }
-        var copy = new Copy(offset);
+        var copy = new Copy(entries, length);
         EdgeBatch.readBatch(array, offset, length, copy);
         return copy.output.toByteArray();
     }
 
-    private void indexEntries(long version, byte[] array, int offset, int length) {
-        for (var reader = new ByteReader(array, offset, length); reader.hasRemaining(); ) {
-            int start = reader.getPosition();
-            entry.parseRecord(reader);
-            if (context.repeatRate.selectEntry()) {
-                entry.updateSortKey(context.partitioner);
-                offsets.add(start);
-                sortKeys.add(entry.sortKey);
-                versions.add(version);
-            }
+    private boolean isRepeatOf(long storedVersion, BatchIndex entries, int index) {
+        if (storedVersion == EdgeHistory.ABSENT) {
+            return false;
         }
+        // Only the rules of a later removal need the keys.
+        if (storedVersion < history.marks().lastRemovalVersion()) {
+            entries.readEntry(index, entry);
+            entry.updateSortKey(context.partitioner);
+        }
+        entry.version = storedVersion;
+        return history.isRepeat(entry, entries.getVersion(index));
     }
 
-    /** Returns the number of entries that it has searched. */
-    private int findRepeats(byte[] array, int batchOffset) {
-        long[] keys = sortKeys.toLongArray();
-        var ordinals = new int[keys.length];
-        Arrays.setAll(ordinals, index -> index);
-        LongArrays.radixSortIndirect(ordinals, keys, /* stable= */ false);
-        Arrays.setAll(keys, index -> sortKeys.getLong(ordinals[index]));
+    /** Searches in sorted order, so that it passes through each file and its index once. */
+    private void searchFiles(BatchIndex entries, IntArrayList searchedIndexes, long[] fingerprints) {
+        int[] indexes = searchedIndexes.toIntArray();
+        var keysByIndex = new long[entries.getCount()];
+        for (int index : indexes) {
+            entries.readEntry(index, entry);
+            entry.updateSortKey(context.partitioner);
+            keysByIndex[index] = entry.sortKey;
+        }
+        LongArrays.radixSortIndirect(indexes, keysByIndex, /* stable= */ false);
+        var keys = new long[indexes.length];
+        Arrays.setAll(keys, rank -> keysByIndex[indexes[rank]]);
+        var lookup = new RepeatLookup(runs, history);
         long[] candidateRuns = lookup.findCandidateRuns(keys);
-        for (int index = 0; index < ordinals.length; index++) {
-            if (index % ENTRIES_PER_CLOCK_READ == 0 && context.loop.getNanoTime() - startNanos > TIMEOUT_NANOS) {
-                return index;
-            }
-            if (candidateRuns[index] != 0) {
-                int ordinal = ordinals[index];
-                int offset = offsets.getInt(ordinal);
-                entry.parseRecord(new ByteReader(array, offset, array.length - offset));
-                entry.sortKey = keys[index];
-                entry.version = versions.getLong(ordinal);
-                repeatOffsets.set(offset - batchOffset, lookup.isRepeat(entry, candidateRuns[index]));
+        int repeatCount = 0;
+        int rank = 0;
+        for (; rank < indexes.length && (rank % ENTRIES_PER_CLOCK_READ != 0 || !hasTimedOut()); rank++) {
+            if (candidateRuns[rank] != 0) {
+                entries.readEntry(indexes[rank], entry);
+                entry.sortKey = keys[rank];
+                if (lookup.isRepeat(entry, candidateRuns[rank])) {
+                    repeatIndexes.set(indexes[rank]);
+                    repeatCount++;
+                    // The store reads as if it had this version, because adding it would change nothing.
+                    if (table != null) {
+                        table.putVersion(fingerprints, indexes[rank], entry.version);
+                    }
+                }
             }
         }
-        return ordinals.length;
+        context.repeatRate.recordSearch(rank, repeatCount);
+    }
+
+    private boolean hasTimedOut() {
+        return context.loop.getNanoTime() - startNanos > TIMEOUT_NANOS;
     }
 
     private final class Copy implements EdgeBatch.Visitor {
-        final EdgeBatch.Writer output = new EdgeBatch.Writer();
-        private final int batchOffset;
+        final EdgeBatch.Writer output;
+        private final BatchIndex entries;
+        private int index;
 
-        Copy(int batchOffset) {
-            this.batchOffset = batchOffset;
+        Copy(BatchIndex entries, int batchLength) {
+            this.entries = entries;
+            int length = batchLength;
+            for (int repeat = repeatIndexes.nextSetBit(0); repeat >= 0; repeat = repeatIndexes.nextSetBit(repeat + 1)) {
+                length -= entries.getLength(repeat);
+            }
+            output = new EdgeBatch.Writer(length);
         }
 
         @Override
         public void addEdges(long version, byte[] array, int offset, int length) {
-            for (var reader = new ByteReader(array, offset, length); reader.hasRemaining(); ) {
-                int start = reader.getPosition();
-                entry.parseRecord(reader);
-                if (!repeatOffsets.get(start - batchOffset)) {
-                    output.addEdges(version, array, start, reader.getPosition() - start);
+            for (; index < entries.getCount() && entries.getOffset(index) < offset + length; index++) {
+                if (!repeatIndexes.get(index)) {
+                    output.addEdges(version, array, entries.getOffset(index), entries.getLength(index));
                 }
             }
         }

@@ -34,6 +34,7 @@ final class StoreContent {
     private final TaskScope scope;
     private final BooleanSupplier isCheckpointInTransfer;
     private final RunSet mainSet;
+    private final RepeatCache repeatCache;
     private final SortedMap<Long, RunSet> setsByStageId = new TreeMap<>();
     /** Stages that are readable, and join mainSet once they are flushed. */
     private final List<RunSet> committedSets = new ArrayList<>();
@@ -67,6 +68,7 @@ final class StoreContent {
         for (KeyFilter.Kind kind : KeyFilter.Kind.values()) {
             filterCaches.put(kind, new FilterCache(context, scope, kind, this::listFiles));
         }
+        repeatCache = new RepeatCache(context, scope);
         mainSet = new RunSet(context, scope, this, /* isStage= */ false);
     }
 
@@ -85,6 +87,10 @@ final class StoreContent {
 
     boolean isLoaded() {
         return isLoaded;
+    }
+
+    RepeatCache getRepeatCache() {
+        return repeatCache;
     }
 
     EdgeHistory getHistory() {
@@ -288,6 +294,7 @@ final class StoreContent {
         scope.cancelTasks();
         listSets().forEach(RunSet::stopWork);
         filterCaches.values().forEach(FilterCache::dropFilters);
+        repeatCache.dropTable();
         List<RunFile> openFiles = new ArrayList<>(listFiles());
         openFiles.addAll(retiredFiles);
         context.runAfterPendingTasks(() -> openFiles.forEach(RunFile::closeFile));

@@ -11,6 +11,7 @@ import io.stitchgraph.platform.MergeBudget;
 import io.stitchgraph.platform.Platform;
 import java.util.HexFormat;
 import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
 
 /** What the parts of one edge store share across restores. Its methods are called on the event loop. */
 final class StoreContext {
@@ -19,6 +20,7 @@ final class StoreContext {
     final String manifestName;
     final Partitioner partitioner;
     final Memory memory;
+    final RandomGenerator random;
     final StoreLimits limits;
     final DiskBudget diskBudget;
     final MergeBudget mergeBudget;
@@ -55,6 +57,7 @@ final class StoreContext {
         this.mergeRule = mergeRule;
         this.limits = limits;
         memory = platform.memory();
+        random = platform.random();
         diskBudget = platform.diskBudget();
         mergeBudget = diskBudget.getMergeBudget();
         cacheBudget = platform.cacheBudget();
