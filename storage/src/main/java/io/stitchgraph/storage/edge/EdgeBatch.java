@@ -4,6 +4,7 @@ import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -74,8 +75,16 @@ public final class EdgeBatch {
         }
 
         public byte[] toByteArray() {
-            finishGroup();
-            return output.toByteArray();
+            if (records.getLength() == 0) {
+                return output.toByteArray();
+            }
+            // The last group is often the only one, so it is copied straight to the result.
+            int finishedLength = output.getLength();
+            output.writeVarint(recordVersion).writeVarint(records.getLength());
+            byte[] batch = Arrays.copyOf(output.getArray(), getLength());
+            System.arraycopy(records.getArray(), 0, batch, output.getLength(), records.getLength());
+            output.truncate(finishedLength);
+            return batch;
         }
 
         /** Starts an empty batch in the same buffers. */

@@ -7,8 +7,6 @@ import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Shipment.Watermark;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.storage.edge.EdgeBatch;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +16,9 @@ import java.util.stream.Stream;
 /**
  * The edges of a shard's log that have a version, and that their destinations may still lack. Each destination has a
  * queue in log order. It is part of the replicated state. Owned by the event loop.
+ *
+ * <p>An entry is split into the queues only once they are read. A follower reads them for its checkpoints, so it drops most
+ * entries whole, when every destination's trim has passed them.
  */
 public final class EdgeOutbox {
     /** The heap of an item besides its edges. */
@@ -64,8 +65,15 @@ public final class EdgeOutbox {
         }
     }
 
+    private record Unrouted(ShardEntry entry, long version) {}
+
     private final Partitioner partitioner;
     private final Queue[] queues;
+
+    /** These follow all items of the queues. */
+    private final ArrayDeque<Unrouted> unroutedEntries = new ArrayDeque<>();
+
+    private long unroutedBytes;
     private long byteCount;
 
     EdgeOutbox(Partitioner partitioner) {
@@ -89,6 +97,7 @@ public final class EdgeOutbox {
 
     /** Returns an encoder of the current content, for any thread. */
     Consumer<ByteWriter> captureContent() {
+        routeEntries(0);
         List<Trim> trims = streamTrims().toList();
         List<List<Item>> items =
                 Stream.of(queues).map(queue -> List.copyOf(queue.items)).toList();
@@ -102,10 +111,12 @@ public final class EdgeOutbox {
 
     /** Returns the heap of all items. */
     public long getByteCount() {
+        routeEntries(0);
         return byteCount;
     }
 
     public long getByteCount(int destinationId) {
+        routeEntries(0);
         return queues[destinationId].byteCount;
     }
 
@@ -115,6 +126,7 @@ public final class EdgeOutbox {
 
     /** Returns the items of destinationId in log order. The caller must not modify them. */
     public Iterable<Item> getItems(int destinationId) {
+        routeEntries(0);
         return queues[destinationId].items;
     }
 
@@ -122,29 +134,71 @@ public final class EdgeOutbox {
         return Stream.of(queues).map(queue -> queue.lastTrim);
     }
 
-    /** Adds each edge of entry for its source's shard, and its reverse entry for its target's. */
-    void addEntry(ShardEntry entry, long version) {
+    /**
+     * Adds each edge of entry for its source's shard, and its reverse entry for its target's.
+     *
+     * @param maxUnroutedBytes bounds the entries that are kept whole
+     */
+    void addEntry(ShardEntry entry, long version, long maxUnroutedBytes) {
+        if (!entry.batches().isEmpty()) {
+            unroutedEntries.addLast(new Unrouted(entry, version));
+            unroutedBytes += entry.bytes().length;
+            routeEntries(maxUnroutedBytes);
+        }
+    }
+
+    void applyTrims(List<Trim> trims) {
+        trims.forEach(this::applyTrim);
+        if (!trims.isEmpty() && !unroutedEntries.isEmpty()) {
+            long minIndex = streamTrims().mapToLong(Trim::index).min().orElseThrow();
+            while (!unroutedEntries.isEmpty()
+                    && unroutedEntries.getFirst().entry().index() <= minIndex) {
+                removeUnrouted();
+            }
+        }
+    }
+
+    private Unrouted removeUnrouted() {
+        unroutedBytes -= unroutedEntries.getFirst().entry().bytes().length;
+        return unroutedEntries.removeFirst();
+    }
+
+    private void routeEntries(long maxUnroutedBytes) {
+        while (unroutedBytes > maxUnroutedBytes) {
+            Unrouted first = removeUnrouted();
+            routeEntry(first.entry(), first.version());
+        }
+    }
+
+    private void routeEntry(ShardEntry entry, long version) {
         int edgeBytes = 0;
         for (WriteBatch batch : entry.batches()) {
             edgeBytes += batch.edges().length();
         }
         // Each edge has two records. The margin covers an uneven split, because growing a writer costs most of the
         // time.
-        int capacity = 128 + edgeBytes / queues.length * 5 / 2;
-        Int2ObjectMap<EdgeBatch.Writer> writers = new Int2ObjectOpenHashMap<>(4);
-        IntFunction<EdgeBatch.Writer> getWriter =
-                shardId -> writers.computeIfAbsent(shardId, _ -> new EdgeBatch.Writer(capacity));
+        int capacity = 256 + edgeBytes / queues.length * 5 / 2;
+        var writers = new EdgeBatch.Writer[queues.length];
+        IntFunction<EdgeBatch.Writer> getWriter = shardId -> {
+            if (writers[shardId] == null) {
+                writers[shardId] = new EdgeBatch.Writer(capacity);
+            }
+            return writers[shardId];
+        };
         for (WriteBatch batch : entry.batches()) {
             Bytes edges = batch.edges();
             EdgeBatch.routeEdges(version, edges.array(), edges.offset(), edges.length(), partitioner, getWriter);
         }
         var watermark = new Watermark(entry.index(), entry.term(), version);
-        for (Int2ObjectMap.Entry<EdgeBatch.Writer> routed : writers.int2ObjectEntrySet()) {
-            addItem(routed.getIntKey(), new Item(watermark, routed.getValue().toByteArray()));
+        for (int destinationId = 0; destinationId < queues.length; destinationId++) {
+            EdgeBatch.Writer writer = writers[destinationId];
+            if (writer != null && entry.index() > queues[destinationId].lastTrim.index()) {
+                addItem(destinationId, new Item(watermark, writer.toByteArray()));
+            }
         }
     }
 
-    void applyTrim(Trim trim) {
+    private void applyTrim(Trim trim) {
         Queue queue = queues[trim.destinationId()];
         if (trim.index() > queue.lastTrim.index()) {
             queue.lastTrim = trim;

@@ -55,6 +55,9 @@ public final class ShardLog {
     /** The number of edges whose shard a restore verifies. */
     private static final int EDGE_SAMPLE_COUNT = 256;
 
+    /** Enough for the entries between two rounds of shipments. A new leader routes them in about 10 ms. */
+    private static final long MAX_UNROUTED_BYTES = 4 << 20;
+
     private record Checkpoint(
             long cutIndex,
             long completeVersion,
@@ -70,6 +73,7 @@ public final class ShardLog {
 
     private final ServerContext context;
     private final int shardId;
+    private final long maxUnroutedBytes;
     private final Consumer<String> onMismatch;
     private final EdgeStore edgeStore;
     private final EdgeStore banRecords;
@@ -104,6 +108,7 @@ public final class ShardLog {
         this.onMismatch = onMismatch;
         shipping = ShippingState.create(context.partitioner(), 0);
         Platform platform = context.platform();
+        maxUnroutedBytes = Math.min(platform.memory().getBudget().getOutboxBytes() / 16, MAX_UNROUTED_BYTES);
         edgeStore = new EdgeStore(
                 platform,
                 scratchDirectory.openScratchDirectory("edges"),
@@ -480,7 +485,7 @@ public final class ShardLog {
 
     private void addEdges(ShardEntry entry, long version, boolean shipsEdges) {
         if (shipsEdges) {
-            shipping.getOutbox().addEntry(entry, version);
+            shipping.getOutbox().addEntry(entry, version, maxUnroutedBytes);
             return;
         }
         for (WriteBatch batch : entry.batches()) {

@@ -94,7 +94,7 @@ public final class ShippingState {
                 watermarks.set(shipment.originId(), shipment.end());
             }
         }
-        records.trims().forEach(outbox::applyTrim);
+        outbox.applyTrims(records.trims());
         advanceEdgeVersion(records.edgeVersion());
     }
 }
