@@ -31,6 +31,8 @@ final class BatchSorter {
     /** For each ordinal that stands for several versions, the encoding of the later ones. */
     private final Int2ObjectOpenHashMap<byte[]> laterVersionsByOrdinal = new Int2ObjectOpenHashMap<>(0);
 
+    private long maxVersion;
+
     private BatchSorter(int capacity, Consumer<EdgeView> compactVersions) {
         this.compactVersions = compactVersions;
         sortKeys = new LongArrayList(capacity);
@@ -51,6 +53,7 @@ final class BatchSorter {
     }
 
     private void addBatch(Batch batch, Partitioner partitioner) {
+        maxVersion = Math.max(maxVersion, batch.version);
         var reader = new ByteReader(batch.array, batch.offset, batch.length);
         while (reader.hasRemaining()) {
             int offset = reader.getPosition();
@@ -115,7 +118,7 @@ final class BatchSorter {
                     entryOffsets[count] + MemoryRun.ENTRY_HEADER_BYTES + lengths.getInt(ordinal) + laterBytes;
         }
         byte[] entries = copyEntries(offsetsByOrdinal, entryOffsets[count]);
-        return new MemoryRun(count, 0, filter, distinctKeys, entryOffsets, entries);
+        return new MemoryRun(count, 0, maxVersion, filter, distinctKeys, entryOffsets, entries);
     }
 
     /** Takes a range of ordinals of one entry in version order, and returns the size of its later versions. */

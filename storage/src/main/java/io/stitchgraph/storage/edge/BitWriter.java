@@ -36,6 +36,31 @@ final class BitWriter {
         pendingWidth = totalWidth & 7;
     }
 
+    /** Writes values[0, count) minus minimum, with width bits each. */
+    void writeOffsets(int[] values, int count, int minimum, int width) {
+        int fieldValueCount = MAX_WIDTH / width;
+        for (int index = 0; index < count; ) {
+            int end = Math.min(count, index + fieldValueCount);
+            long field = 0;
+            int fieldWidth = 0;
+            for (; index < end; index++, fieldWidth += width) {
+                field |= (long) (values[index] - minimum) << fieldWidth;
+            }
+            writeBits(field, fieldWidth);
+        }
+    }
+
+    /** Writes bitCount bits of source from startBit. See {@link #readBits}. */
+    void copyBits(byte[] source, long startBit, int bitCount) {
+        long bitOffset = startBit;
+        for (int remaining = bitCount; remaining > 0; ) {
+            int width = Math.min(remaining, MAX_WIDTH);
+            writeBits(readBits(source, bitOffset) & ((1L << width) - 1), width);
+            bitOffset += width;
+            remaining -= width;
+        }
+    }
+
     /** Appends the fields to output, padded to whole bytes and with a length prefix, and starts an empty sequence. */
     void finishSequence(ByteWriter output) {
         output.writeBytes(array, 0, length + Math.ceilDiv(pendingWidth, Byte.SIZE));

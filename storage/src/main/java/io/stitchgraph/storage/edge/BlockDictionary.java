@@ -2,7 +2,6 @@ package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import java.util.List;
 
 /**
  * The values that the blocks of one run file refer to by index.
@@ -10,15 +9,14 @@ import java.util.List;
  * @param versionPages the distinct values of {@code version >>> VERSION_PAGE_BITS}. A gap in the versions therefore
  *     costs at most one more of them, whatever its length.
  */
-record BlockDictionary(
-        List<KeyShape> sourceShapes, List<KeyShape> targetShapes, List<KeyShape> typeShapes, long[] versionPages) {
+record BlockDictionary(KeyShapes sourceShapes, KeyShapes targetShapes, KeyShapes typeShapes, long[] versionPages) {
     static final int VERSION_PAGE_BITS = 24;
 
     void encode(ByteWriter writer) {
-        writer.writeList(sourceShapes, KeyShape::encode)
-                .writeList(targetShapes, KeyShape::encode)
-                .writeList(typeShapes, KeyShape::encode)
-                .writeVarint(versionPages.length);
+        sourceShapes.encode(writer);
+        targetShapes.encode(writer);
+        typeShapes.encode(writer);
+        writer.writeVarint(versionPages.length);
         for (long page : versionPages) {
             writer.writeVarint(page);
         }
@@ -26,9 +24,9 @@ record BlockDictionary(
 
     static BlockDictionary decode(ByteReader reader) {
         var dictionary = new BlockDictionary(
-                reader.readList(KeyShape::decode),
-                reader.readList(KeyShape::decode),
-                reader.readList(KeyShape::decode),
+                KeyShapes.decode(reader),
+                KeyShapes.decode(reader),
+                KeyShapes.decode(reader),
                 new long[reader.readLength()]);
         for (int index = 0; index < dictionary.versionPages.length; index++) {
             dictionary.versionPages[index] = reader.readVarint();

@@ -12,6 +12,11 @@ interface BlockReader {
         return false;
     }
 
+    /** Returns the index of the first edge whose source hash is at least sourceHash, or a lower index. */
+    default int findSource(int sourceHash) {
+        return 0;
+    }
+
     /** Sets all fields of view. They are valid until the next call, which must pass the same view. */
     void readEdge(int index, EdgeView view);
 }

@@ -4,6 +4,7 @@ import static io.stitchgraph.storage.edge.BlockDictionary.VERSION_PAGE_BITS;
 
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes consecutive edges as the blocks of one run file. {@link PackedBlockReader} decodes them.
@@ -26,6 +27,9 @@ final class BlockWriter {
     private final Long2IntLinkedOpenHashMap indexesByVersionPage = new Long2IntLinkedOpenHashMap();
     private final LaterVersionColumn.Writer laterVersions = new LaterVersionColumn.Writer();
     private final ByteWriter lastSource = new ByteWriter();
+    private int lastSourceHash;
+    private long lastVersionPage = -1;
+    private int lastPageIndex;
     private int edgeCount;
     private int sourceCount;
     private int sourceStartIndex;
@@ -41,19 +45,27 @@ final class BlockWriter {
     }
 
     void addEdge(EdgeView edge) {
-        if (edgeCount == 0 || !edge.hasSource(lastSource.getArray(), 0, lastSource.getLength())) {
+        PackedBlockReader packed = edge.packedReader;
+        int sourceHash = EdgeView.getSourceHash(edge.sortKey);
+        if (edgeCount == 0
+                || sourceHash != lastSourceHash
+                || !edge.hasSource(lastSource.getArray(), 0, lastSource.getLength())) {
             finishSource();
             sourceCount++;
-            sources.addKey(edge.array, edge.sourceOffset, edge.sourceLength);
+            addKey(sources, packed == null ? null : packed.sources, edge.array, edge.sourceOffset, edge.sourceLength);
             lastSource.truncate(0);
             lastSource.writeRaw(edge.array, edge.sourceOffset, edge.sourceLength);
+            lastSourceHash = sourceHash;
             keyBytes += edge.sourceLength;
         }
-        targets.addKey(edge.array, edge.targetOffset, edge.targetLength);
-        types.addKey(edge.array, edge.typeOffset, edge.typeLength);
-        int newIndex = indexesByVersionPage.size();
-        int pageIndex = indexesByVersionPage.putIfAbsent(edge.version >>> VERSION_PAGE_BITS, newIndex);
-        versionPageIndexes.addValue(pageIndex < 0 ? newIndex : pageIndex);
+        addKey(targets, packed == null ? null : packed.targets, edge.array, edge.targetOffset, edge.targetLength);
+        addKey(types, packed == null ? null : packed.types, edge.array, edge.typeOffset, edge.typeLength);
+        if (edge.version >>> VERSION_PAGE_BITS != lastVersionPage) {
+            lastVersionPage = edge.version >>> VERSION_PAGE_BITS;
+            indexesByVersionPage.putIfAbsent(lastVersionPage, indexesByVersionPage.size());
+            lastPageIndex = indexesByVersionPage.get(lastVersionPage);
+        }
+        versionPageIndexes.addValue(lastPageIndex);
         versionOffsets.addValue((int) edge.version & ((1 << VERSION_PAGE_BITS) - 1));
         laterVersions.addEntry(edge);
         keyBytes += edge.targetLength + edge.laterCount;
@@ -79,10 +91,19 @@ final class BlockWriter {
 
     BlockDictionary createDictionary() {
         return new BlockDictionary(
-                sources.listShapes(),
-                targets.listShapes(),
-                types.listShapes(),
+                sources.createShapes(),
+                targets.createShapes(),
+                types.createShapes(),
                 indexesByVersionPage.keySet().toLongArray());
+    }
+
+    private static void addKey(
+            KeyColumnWriter column, @Nullable KeyColumn packed, byte[] array, int offset, int length) {
+        if (packed == null) {
+            column.addKey(array, offset, length);
+        } else {
+            packed.copyLastKey(array, offset, length, column);
+        }
     }
 
     private void finishSource() {

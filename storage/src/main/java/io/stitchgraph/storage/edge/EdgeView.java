@@ -6,6 +6,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of one entry inside an array, and the definition of the store's order. A forward entry is an edge. A
@@ -37,6 +38,10 @@ class EdgeView {
     int typeOffset;
     int typeLength;
 
+    /** The reader that has decoded the keys and still has them packed, or null. */
+    @Nullable
+    PackedBlockReader packedReader;
+
     /** Returns the part of a key's hash that is uniform within a shard, or the same part of a sort key. */
     static int getSourceHash(long hashOrSortKey) {
         return (int) (hashOrSortKey >> Integer.SIZE);
@@ -64,6 +69,7 @@ class EdgeView {
     /** Consumes one {@link Edge#encode} record. Does not change sortKey or version. */
     final void parseRecord(ByteReader reader) {
         array = reader.getArray();
+        packedReader = null;
         sourceLength = reader.readLength();
         sourceOffset = reader.skipBytes(sourceLength);
         targetLength = reader.readLength();
@@ -153,12 +159,8 @@ class EdgeView {
 
     /** Computes the sort key from all three fields. */
     final void updateSortKey(Partitioner partitioner) {
-        updateSortKey(getSourceHash(partitioner.hashKey(array, sourceOffset, sourceLength)), partitioner);
-    }
-
-    final void updateSortKey(int sourceHash, Partitioner partitioner) {
         sortKey = computeSortKey(
-                sourceHash,
+                getSourceHash(partitioner.hashKey(array, sourceOffset, sourceLength)),
                 partitioner.hashKey(array, targetOffset, targetLength),
                 partitioner.hashKey(array, typeOffset, typeLength));
     }

@@ -57,8 +57,11 @@ final class FileCursor extends RunCursor {
             nextBlockIndex = run.files.get(nextFileIndex).index.findBlockIndex(bound.sortKey);
         }
         while (loadNextBlock()) {
-            for (int high = edgeCount; nextEdgeIndex < high; ) {
-                int middle = (nextEdgeIndex + high) >>> 1;
+            nextEdgeIndex = requireNonNull(openFile).reader().findSource(EdgeView.getSourceHash(bound.sortKey));
+            // The steps double until one passes bound, which is at or near the first edge of its source unless that is
+            // a hub.
+            for (int high = edgeCount, step = 0; nextEdgeIndex < high; step = Math.min(2 * step + 1, edgeCount)) {
+                int middle = Math.min(nextEdgeIndex + step, (nextEdgeIndex + high) >>> 1);
                 readEdge(middle);
                 if (compareEdge(bound) < 0) {
                     nextEdgeIndex = middle + 1;
@@ -85,7 +88,9 @@ final class FileCursor extends RunCursor {
 
     private void readEdge(int index) {
         requireNonNull(openFile).reader().readEdge(index, this);
-        shiftVersions(run.versionOffset);
+        if (run.versionOffset != 0) {
+            shiftVersions(run.versionOffset);
+        }
     }
 
     private boolean loadNextBlock() {

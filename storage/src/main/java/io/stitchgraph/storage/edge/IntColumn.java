@@ -2,7 +2,7 @@ package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /**
  * Reads one block's values of a field that is never negative. They are stored as offsets from their minimum, with the
@@ -37,30 +37,32 @@ final class IntColumn {
 
     /** Collects the values of one block after another. */
     static final class Writer {
-        private final IntArrayList values = new IntArrayList();
         private final BitWriter offsets = new BitWriter();
-        private int minimum = Integer.MAX_VALUE;
-        private int maximum;
+        private int[] values = new int[256];
+        private int count;
 
         void addValue(int value) {
-            values.add(value);
-            minimum = Math.min(minimum, value);
-            maximum = Math.max(maximum, value);
+            if (count == values.length) {
+                values = Arrays.copyOf(values, 2 * count);
+            }
+            values[count++] = value;
         }
 
         /** Requires at least one value. */
         void finishColumn(ByteWriter output) {
+            int minimum = Integer.MAX_VALUE;
+            int maximum = 0;
+            for (int index = 0; index < count; index++) {
+                minimum = Math.min(minimum, values[index]);
+                maximum = Math.max(maximum, values[index]);
+            }
             int width = Integer.SIZE - Integer.numberOfLeadingZeros(maximum - minimum);
             output.writeVarint(minimum).writeByte(width);
             if (width > 0) {
-                for (int index = 0; index < values.size(); index++) {
-                    offsets.writeBits(values.getInt(index) - minimum, width);
-                }
+                offsets.writeOffsets(values, count, minimum, width);
                 offsets.finishSequence(output);
             }
-            values.clear();
-            minimum = Integer.MAX_VALUE;
-            maximum = 0;
+            count = 0;
         }
     }
 }

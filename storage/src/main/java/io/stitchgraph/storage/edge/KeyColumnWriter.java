@@ -26,24 +26,40 @@ final class KeyColumnWriter {
         this.hasFewValues = hasFewValues;
     }
 
-    List<KeyShape> listShapes() {
-        return List.copyOf(shapes);
+    KeyShapes createShapes() {
+        return new KeyShapes(shapes);
     }
 
-    void addKey(byte[] array, int offset, int length) {
+    KeyShape getShape(int shapeIndex) {
+        return shapes.get(shapeIndex);
+    }
+
+    /** Returns the index of the key's shape. */
+    int addKey(byte[] array, int offset, int length) {
         int end = offset + length;
         int shapeIndex = findShape(array, offset, hasFewValues ? end : findPrefixEnd(array, offset, end), end);
         KeyShape shape = shapes.get(shapeIndex);
-        int lengthDelta = length - shape.prefix.length - shape.usualSuffixLength;
-        shapeIndexes.addValue(shapeIndex);
-        lengthDeltas.addValue((lengthDelta << 1) ^ (lengthDelta >> (Integer.SIZE - 1)));
+        addRow(shapeIndex, length - shape.prefix.length - shape.usualSuffixLength);
         shape.alphabet.packSymbols(array, offset + shape.prefix.length, end, suffixes);
+        return shapeIndex;
+    }
+
+    /** Adds a key whose suffix is packed in the alphabet of its shape already. */
+    void addPackedKey(int shapeIndex, int suffixLength, byte[] packed, long startBit) {
+        KeyShape shape = shapes.get(shapeIndex);
+        addRow(shapeIndex, suffixLength - shape.usualSuffixLength);
+        suffixes.copyBits(packed, startBit, suffixLength * shape.alphabet.width);
     }
 
     void finishColumn(ByteWriter output) {
         shapeIndexes.finishColumn(output);
         lengthDeltas.finishColumn(output);
         suffixes.finishSequence(output);
+    }
+
+    private void addRow(int shapeIndex, int lengthDelta) {
+        shapeIndexes.addValue(shapeIndex);
+        lengthDeltas.addValue((lengthDelta << 1) ^ (lengthDelta >> (Integer.SIZE - 1)));
     }
 
     private static int findPrefixEnd(byte[] array, int start, int end) {

@@ -130,7 +130,7 @@ final class KeyFilter {
     /** Receives distinct keys in ascending order. */
     static final class Builder {
         private final int bitsPerKey;
-        private final LongArrayList pendingKeys = new LongArrayList();
+        private final LongArrayList pendingHashes = new LongArrayList();
         private final LongArrayList firstKeys = new LongArrayList();
         private final IntArrayList wordIndexes = IntArrayList.of(0);
         private final List<long[]> partitions = new ArrayList<>();
@@ -139,11 +139,17 @@ final class KeyFilter {
             bitsPerKey = kind.bitsPerKey;
         }
 
-        void addKey(long key) {
-            if (pendingKeys.size() == KEYS_PER_PARTITION) {
+        /** Returns a hash of key with uniform bits. */
+        long addKey(long key) {
+            if (pendingHashes.size() == KEYS_PER_PARTITION) {
                 finishPartition();
             }
-            pendingKeys.add(key);
+            if (pendingHashes.isEmpty()) {
+                firstKeys.add(key);
+            }
+            long hash = HashCommon.murmurHash3(key);
+            pendingHashes.add(hash);
+            return hash;
         }
 
         /** Returns the size of the finished partitions. */
@@ -167,15 +173,14 @@ final class KeyFilter {
         }
 
         private void finishPartition() {
-            var words = new long[Math.ceilDiv(pendingKeys.size() * bitsPerKey, Long.SIZE)];
-            for (int index = 0; index < pendingKeys.size(); index++) {
-                long hash = HashCommon.murmurHash3(pendingKeys.getLong(index));
+            var words = new long[Math.ceilDiv(pendingHashes.size() * bitsPerKey, Long.SIZE)];
+            for (int index = 0; index < pendingHashes.size(); index++) {
+                long hash = pendingHashes.getLong(index);
                 words[selectWord(hash, words.length)] |= computeMask(hash);
             }
             partitions.add(words);
-            firstKeys.add(pendingKeys.getLong(0));
             wordIndexes.add(wordIndexes.topInt() + words.length);
-            pendingKeys.clear();
+            pendingHashes.clear();
         }
     }
 }

@@ -1,25 +1,34 @@
 package io.stitchgraph.storage.edge;
 
+import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.Arrays;
 
 /** What many keys of one file have in common: a prefix, the alphabet of the bytes after it, and often their number. */
 final class KeyShape {
+    static final int WORD_BYTES = 2 * Long.BYTES;
+
     final byte[] prefix;
     final int alphabetIndex;
     final Alphabet alphabet;
     final int usualSuffixLength;
 
-    /** The prefix with zeros up to whole words, which are faster to copy than a short range. */
-    private final byte[] paddedPrefix;
+    // The start of the prefix, padded with zeros. Two words are faster to copy than a short range.
+    private final long firstWord;
+    private final long secondWord;
+
+    /** The hash of the prefix, or 0 before its first use. */
+    private volatile long prefixHash;
 
     KeyShape(byte[] prefix, int alphabetIndex, int usualSuffixLength) {
         this.prefix = prefix;
         this.alphabetIndex = alphabetIndex;
         this.usualSuffixLength = usualSuffixLength;
         alphabet = Alphabet.ALL.get(alphabetIndex);
-        paddedPrefix = Arrays.copyOf(prefix, Math.ceilDiv(prefix.length, Long.BYTES) * Long.BYTES);
+        byte[] words = Arrays.copyOf(prefix, WORD_BYTES);
+        firstWord = (long) BitWriter.LONG.get(words, 0);
+        secondWord = (long) BitWriter.LONG.get(words, Long.BYTES);
     }
 
     static KeyShape decode(ByteReader reader) {
@@ -30,11 +39,28 @@ final class KeyShape {
         writer.writeBytes(prefix).writeVarint(alphabetIndex).writeVarint(usualSuffixLength);
     }
 
-    /** May overwrite up to 7 bytes after the prefix. */
+    /** Overwrites at least WORD_BYTES of target. */
     void copyPrefix(byte[] target, int offset) {
-        for (int index = 0; index < paddedPrefix.length; index += Long.BYTES) {
-            BitWriter.LONG.set(target, offset + index, (long) BitWriter.LONG.get(paddedPrefix, index));
+        BitWriter.LONG.set(target, offset, firstWord);
+        BitWriter.LONG.set(target, offset + Long.BYTES, secondWord);
+        if (prefix.length > WORD_BYTES) {
+            System.arraycopy(prefix, 0, target, offset, prefix.length);
         }
+    }
+
+    /** All calls must pass the same partitioner. */
+    long hashPrefix(Partitioner partitioner) {
+        long hash = prefixHash;
+        if (hash == 0) {
+            hash = partitioner.hashKey(prefix);
+            prefixHash = hash;
+        }
+        return hash;
+    }
+
+    /** Returns whether a packed suffix means the same key in both shapes. */
+    boolean hasEncodingOf(KeyShape other) {
+        return alphabetIndex == other.alphabetIndex && Arrays.equals(prefix, other.prefix);
     }
 
     boolean hasPrefix(byte[] array, int start, int end) {

@@ -56,9 +56,15 @@ final class LaterVersionColumn {
         private final IntArrayList entryCounts = new IntArrayList();
         private final LongArrayList versions = new LongArrayList();
         private final IntColumn.Writer column = new IntColumn.Writer();
+        private int entryCount;
 
         void addEntry(EdgeView entry) {
-            entryCounts.add(entry.laterCount);
+            // Most blocks have no later version, so the zeros are filled in only when one follows.
+            if (entry.laterCount > 0) {
+                entryCounts.size(entryCount);
+                entryCounts.add(entry.laterCount);
+            }
+            entryCount++;
             for (int index = 0; index < entry.laterCount; index++) {
                 versions.add(entry.laterVersions[index]);
             }
@@ -77,11 +83,13 @@ final class LaterVersionColumn {
                 for (int index = 0; index < distinctVersions.length; index++) {
                     output.writeVarint(distinctVersions[index] - (index == 0 ? 0 : distinctVersions[index - 1]));
                 }
+                entryCounts.size(entryCount);
                 entryCounts.forEach(column::addValue);
                 column.finishColumn(output);
                 versions.forEach(version -> column.addValue(Arrays.binarySearch(distinctVersions, version)));
                 column.finishColumn(output);
             }
+            entryCount = 0;
             entryCounts.clear();
             versions.clear();
         }

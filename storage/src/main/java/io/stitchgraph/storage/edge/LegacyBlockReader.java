@@ -74,6 +74,7 @@ final class LegacyBlockReader implements BlockReader {
     public void readEdge(int index, EdgeView view) {
         int start = index * FIELDS_PER_EDGE;
         view.array = array;
+        view.packedReader = null;
         view.sourceOffset = fields.getInt(start);
         view.sourceLength = fields.getInt(start + 1);
         view.targetOffset = fields.getInt(start + 2);

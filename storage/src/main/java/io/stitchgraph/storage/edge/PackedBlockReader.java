@@ -6,24 +6,33 @@ import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /** Decodes the blocks that {@link BlockWriter} encodes. Sort keys are recomputed, which is cheaper than storing them. */
 final class PackedBlockReader implements BlockReader {
     private final Partitioner partitioner;
     private final long[] versionPages;
-    private final KeyColumn sources;
-    private final KeyColumn targets;
-    private final KeyColumn types;
+    final KeyColumn sources;
+    final KeyColumn targets;
+    final KeyColumn types;
     private final IntColumn edgeCounts = new IntColumn();
     private final IntColumn versionPageIndexes = new IntColumn();
     private final IntColumn versionOffsets = new IntColumn();
     private final LaterVersionColumn laterVersions = new LaterVersionColumn();
     private boolean hasLaterVersions;
-    private int[] sourceIndexes = IntArrays.EMPTY_ARRAY;
+    private int sourceCount;
+
+    /** The index of each source's first edge, and then the number of edges. */
+    private int[] firstEdgeIndexes = IntArrays.EMPTY_ARRAY;
+
     /** The source, target and type of the edge that was read last. */
     private byte[] keys = EdgeView.EMPTY;
 
+    // The source in keys, whose edges are those from sourceStart to before sourceEnd.
     private int sourceIndex;
+    private int sourceStart;
+    private int sourceEnd;
+    private int sourceLength;
     private int sourceHash;
 
     PackedBlockReader(BlockDictionary dictionary, Partitioner partitioner) {
@@ -38,7 +47,7 @@ final class PackedBlockReader implements BlockReader {
     public int loadBlock(ByteReader block) {
         hasLaterVersions = block.readVarintBelow(2) == 1;
         int edgeCount = block.readVarint32();
-        int sourceCount = block.readVarint32();
+        sourceCount = block.readVarint32();
         sources.loadColumn(block, sourceCount);
         edgeCounts.loadColumn(block);
         targets.loadColumn(block, edgeCount);
@@ -48,16 +57,17 @@ final class PackedBlockReader implements BlockReader {
         if (hasLaterVersions) {
             laterVersions.loadColumn(block, edgeCount);
         }
-        sourceIndexes = IntArrays.grow(sourceIndexes, edgeCount, 0);
+        firstEdgeIndexes = IntArrays.grow(firstEdgeIndexes, sourceCount + 1, 0);
         int edgeIndex = 0;
         for (int index = 0; index < sourceCount; index++) {
-            for (int end = edgeIndex + edgeCounts.getValue(index); edgeIndex < end; edgeIndex++) {
-                sourceIndexes[edgeIndex] = index;
-            }
+            edgeIndex += edgeCounts.getValue(index);
+            firstEdgeIndexes[index + 1] = edgeIndex;
         }
         int maxEdgeBytes = sources.getMaxKeyLength() + targets.getMaxKeyLength() + types.getMaxKeyLength();
         keys = ByteArrays.grow(keys, maxEdgeBytes + KeyColumn.PADDING_BYTES, 0);
         sourceIndex = -1;
+        sourceStart = 0;
+        sourceEnd = 0;
         return edgeCount;
     }
 
@@ -67,15 +77,41 @@ final class PackedBlockReader implements BlockReader {
         return prefix.length > 0 && prefix[0] == EdgeView.REVERSE_PREFIX;
     }
 
+    /** Source hashes are uniform, so after two probes it interpolates between the nearest ones. */
+    @Override
+    public int findSource(int hash) {
+        int low = 0;
+        int high = sourceCount;
+        long lowHash = Long.MIN_VALUE;
+        long highHash = Long.MAX_VALUE;
+        while (low < high) {
+            int probe = lowHash == Long.MIN_VALUE || highHash == Long.MAX_VALUE
+                    ? (low + high) >>> 1
+                    : (int) Math.min(high - 1, low + (hash - lowHash) * (high - low) / (highHash - lowHash));
+            readSource(probe);
+            if (sourceHash < hash) {
+                low = probe + 1;
+                lowHash = sourceHash;
+            } else {
+                high = probe;
+                highHash = sourceHash;
+            }
+        }
+        return firstEdgeIndexes[low];
+    }
+
     @Override
     public void readEdge(int index, EdgeView view) {
-        if (sourceIndexes[index] != sourceIndex) {
-            sourceIndex = sourceIndexes[index];
-            view.array = keys;
-            view.sourceOffset = 0;
-            view.sourceLength = sources.readKey(sourceIndex, keys, 0);
-            sourceHash = EdgeView.getSourceHash(partitioner.hashKey(keys, 0, view.sourceLength));
+        if (index == sourceEnd) {
+            readSource(sourceIndex + 1);
+        } else if (index < sourceStart || index > sourceEnd) {
+            int match = Arrays.binarySearch(firstEdgeIndexes, 0, sourceCount, index);
+            readSource(match >= 0 ? match : -match - 2);
         }
+        view.packedReader = this;
+        view.array = keys;
+        view.sourceOffset = 0;
+        view.sourceLength = sourceLength;
         view.targetOffset = view.sourceLength;
         view.targetLength = targets.readKey(index, keys, view.targetOffset);
         view.typeOffset = view.targetOffset + view.targetLength;
@@ -86,6 +122,17 @@ final class PackedBlockReader implements BlockReader {
         if (hasLaterVersions) {
             laterVersions.readVersions(index, view);
         }
-        view.updateSortKey(sourceHash, partitioner);
+        view.sortKey = EdgeView.computeSortKey(
+                sourceHash,
+                partitioner.hashKey(keys, view.targetOffset, view.targetLength),
+                types.hashLastKey(keys, view.typeOffset, view.typeLength, partitioner));
+    }
+
+    private void readSource(int index) {
+        sourceIndex = index;
+        sourceStart = firstEdgeIndexes[index];
+        sourceEnd = firstEdgeIndexes[index + 1];
+        sourceLength = sources.readKey(index, keys, 0);
+        sourceHash = EdgeView.getSourceHash(partitioner.hashKey(keys, 0, sourceLength));
     }
 }

@@ -7,7 +7,6 @@ import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.platform.Memory;
 import io.stitchgraph.storage.file.Checksums;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -106,14 +105,12 @@ final class RunWriter {
     private void addSortKey(long sortKey) {
         int sourceHash = EdgeView.getSourceHash(sortKey);
         if (edgeCount == 0 || sourceHash != EdgeView.getSourceHash(lastKey)) {
-            sourceFilter.addKey(sourceHash);
-            sourceSketch.add(HashCommon.murmurHash3((long) sourceHash));
+            sourceSketch.add(sourceFilter.addKey(sourceHash));
             sourceCount++;
         }
         if (edgeCount == 0 || sortKey != lastKey) {
-            edgeFilter.addKey(sortKey);
             // A sketch needs uniform bits, and the sort keys of a file or a hub have equal high bits.
-            edgeSketch.add(HashCommon.murmurHash3(sortKey));
+            edgeSketch.add(edgeFilter.addKey(sortKey));
         }
         lastKey = sortKey;
         edgeCount++;

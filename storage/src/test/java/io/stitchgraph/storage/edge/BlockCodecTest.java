@@ -53,13 +53,36 @@ class BlockCodecTest {
                 new PackedBlockReader(BlockDictionary.decode(new ByteReader(dictionary.toByteArray())), PARTITIONER);
         var input = new ByteReader(output.writeLong(-1).toByteArray());
         var view = new EdgeView();
+        var copyWriter = new BlockWriter();
+        List<byte[]> copiedEdges = new ArrayList<>();
+        for (int count = 0; count < 200; count++) {
+            var record = new ByteWriter();
+            new Edge(drawKey(random), drawKey(random), drawKey(random)).encode(record);
+            view.parseRecord(new ByteReader(record.toByteArray()));
+            view.updateSortKey(PARTITIONER);
+            copyWriter.addEdge(view);
+            copiedEdges.add(encodeEntry(view));
+        }
         for (List<byte[]> edges : blocks) {
             assertThat(reader.loadBlock(input)).isEqualTo(edges.size());
             for (int count = 0; count < 3 * edges.size(); count++) {
                 int index = count < edges.size() ? count : random.nextInt(edges.size());
                 reader.readEdge(index, view);
                 assertThat(encodeEntry(view)).isEqualTo(edges.get(index));
+                copyWriter.addEdge(view);
+                copiedEdges.add(edges.get(index));
             }
+        }
+
+        // A merge copies packed keys into a file whose dictionary has another order, and fills with other shapes.
+        var copy = new ByteWriter();
+        copyWriter.finishBlock(copy);
+        var copyReader = new PackedBlockReader(copyWriter.createDictionary(), PARTITIONER);
+        assertThat(copyReader.loadBlock(new ByteReader(copy.writeLong(-1).toByteArray())))
+                .isEqualTo(copiedEdges.size());
+        for (int index = 0; index < copiedEdges.size(); index++) {
+            copyReader.readEdge(index, view);
+            assertThat(encodeEntry(view)).isEqualTo(copiedEdges.get(index));
         }
     }
 
