@@ -42,6 +42,9 @@ public final class ChangeDigest {
 
     private final int slotMask;
 
+    /** Has a bit for each label and short hash in table. Most facts miss it, which unlike a probe is a predictable branch. */
+    private final long[] filter;
+
     public ChangeDigest(ByteReader reader) {
         ByteReader summaries = reader.readSlice();
         ByteReader links = reader.readSlice();
@@ -50,6 +53,7 @@ public final class ChangeDigest {
                 countVarints(summaries) / 3 + countVarints(links) / 2 + keys.getRemaining() / MIN_KEY_RECORD_BYTES;
         slotMask = HashCommon.nextPowerOfTwo(2 * maxCount + 2) - 1;
         table = new long[SLOT_LENGTH * (slotMask + 1)];
+        filter = new long[Math.max(1, (slotMask + 1) / 4)];
         while (summaries.hasRemaining()) {
             int slot = addSlot(summaries.readVarint(), SUMMARY);
             table[slot + 1] = summaries.readVarint();
@@ -111,6 +115,9 @@ public final class ChangeDigest {
      * second match, and fails the attempt.
      */
     public boolean advanceFacts(LookupResult facts) {
+        if (!mayContain(shortenHash(facts.keyHash)) && !mayContain(facts.label)) {
+            return true;
+        }
         int slot = findSlot(shortenHash(facts.keyHash), KEY);
         if (table[slot] != 0) {
             long newLabel = table[slot + 1];
@@ -150,7 +157,14 @@ public final class ChangeDigest {
         return Long.hashCode(hash);
     }
 
+    private boolean mayContain(long id) {
+        long hash = HashCommon.mix(id);
+        return (filter[(int) (hash >>> 6) & (filter.length - 1)] & 1L << hash) != 0;
+    }
+
     private int addSlot(long id, int kind) {
+        long hash = HashCommon.mix(id);
+        filter[(int) (hash >>> 6) & (filter.length - 1)] |= 1L << hash;
         int slot = findSlot(id, kind);
         table[slot] = id << KIND_BITS | kind;
         return slot;

@@ -46,8 +46,9 @@ final class Placeholders {
     private final Set<String> caseSensitiveMarkers = new HashSet<>();
     private final Set<String> exemptIds = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-    // Bit (length mod 64) is set if a marker of that length starts, or ends, with the character at the index.
+    // Bit (length mod 64) is set if a marker of that length has the character at the index in that position.
     private final long[] lengthsByFirstCharacter = new long[ASCII_COUNT];
+    private final long[] lengthsByMiddleCharacter = new long[ASCII_COUNT];
     private final long[] lengthsByLastCharacter = new long[ASCII_COUNT];
 
     /** The built-in markers are added to configuredIds unless it is empty. An entry "!ID" exempts ID. */
@@ -72,6 +73,9 @@ final class Placeholders {
             if (marker.regionMatches(true, 0, text, 0, 1)) {
                 lengthsByFirstCharacter[character] |= 1L << marker.length();
             }
+            if (marker.regionMatches(true, marker.length() / 2, text, 0, 1)) {
+                lengthsByMiddleCharacter[character] |= 1L << marker.length();
+            }
             if (marker.regionMatches(true, marker.length() - 1, text, 0, 1)) {
                 lengthsByLastCharacter[character] |= 1L << marker.length();
             }
@@ -80,7 +84,7 @@ final class Placeholders {
 
     /**
      * Returns false only if {@link #matchesId} is false for the UTF-8 text from key[idStart] to below key[end], which must be
-     * ASCII. It reads two bytes and allocates nothing.
+     * ASCII. It reads three bytes and allocates nothing.
      */
     boolean mayMatchAsciiId(byte[] key, int idStart, int end) {
         if (idStart == end) {
@@ -88,8 +92,13 @@ final class Placeholders {
         }
         byte first = key[idStart];
         byte last = key[end - 1];
-        long lengths = lengthsByFirstCharacter[first] & lengthsByLastCharacter[last];
-        return first == ' ' || last == ' ' || (lengths & (1L << (end - idStart))) != 0 || isEnclosure(first, last);
+        long lengths = lengthsByFirstCharacter[first]
+                & lengthsByMiddleCharacter[key[idStart + (end - idStart) / 2]]
+                & lengthsByLastCharacter[last];
+        return first == ' '
+                || last == ' '
+                || (lengths & (1L << (end - idStart))) != 0
+                || (!Character.isLetterOrDigit(first) && isEnclosure(first, last));
     }
 
     /** A blank id always matches. */

@@ -14,6 +14,7 @@ public final class Admission {
     private static final int MAX_SMALL_REQUEST_BYTES = 64 << 10;
     static final int MAX_SMALL_LISTING_LIMIT = 1000;
     private static final int MAX_SCRAPE_COUNT = 8;
+    private static final int UNIT_BYTES = 1 << 10;
 
     private final Budget smallRequestBytes;
     private final Budget largeRequestBytes;
@@ -37,6 +38,11 @@ public final class Admission {
 
     public long getReservedBytes() {
         return smallRequestBytes.used.get() + largeRequestBytes.used.get();
+    }
+
+    /** All threads share a budget. In whole units, a check changes it only at its start and its end. */
+    private static long roundUp(long byteCount) {
+        return Math.ceilDiv(byteCount, UNIT_BYTES) * UNIT_BYTES;
     }
 
     private Budget getByteBudget(long requestBytes) {
@@ -66,11 +72,11 @@ public final class Admission {
         /** Accounts for memory that is already allocated, even above the limit. */
         public void setBytes(long newByteCount) {
             Budget budget = getByteBudget(newByteCount);
-            if (budget == getByteBudget(byteCount)) {
-                budget.used.addAndGet(newByteCount - byteCount);
-            } else {
-                budget.used.addAndGet(newByteCount);
-                getByteBudget(byteCount).used.addAndGet(-byteCount);
+            if (budget != getByteBudget(byteCount)) {
+                budget.used.addAndGet(roundUp(newByteCount));
+                getByteBudget(byteCount).used.addAndGet(-roundUp(byteCount));
+            } else if (roundUp(newByteCount) != roundUp(byteCount)) {
+                budget.used.addAndGet(roundUp(newByteCount) - roundUp(byteCount));
             }
             byteCount = newByteCount;
         }

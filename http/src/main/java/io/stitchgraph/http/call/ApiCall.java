@@ -298,6 +298,11 @@ public abstract class ApiCall {
         }
 
         @Override
+        public long prefetchState() {
+            return trace.prefetchState() + reservation.getSmallRequestBytes();
+        }
+
+        @Override
         public boolean isAbandoned() {
             return isPeerClosed();
         }

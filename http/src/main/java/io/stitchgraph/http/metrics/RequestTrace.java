@@ -51,6 +51,11 @@ public final class RequestTrace {
         currentStep = step;
     }
 
+    /** Like {@code Callback.prefetchState}. */
+    public long prefetchState() {
+        return stepNanos[Step.SERVICE.ordinal()] + serviceStepNanos[TimedStep.COMMIT.ordinal()];
+    }
+
     public long getStepStartNanos() {
         return stepStartNanos;
     }

@@ -14,6 +14,12 @@ public interface Callback<T> {
     /** Runs before the outcome for each step that the request has ended, possibly more than once for one step. */
     default void handleStepEnd(TimedStep step, long durationNanos) {}
 
+    /** Loads the state that the outcome will need, and returns a meaningless function of it. A short loop of
+     * such calls lets the cache misses of many requests overlap. */
+    default long prefetchState() {
+        return 0;
+    }
+
     /** Returns whether the caller is known to expect no outcome any more. It still receives one. */
     default boolean isAbandoned() {
         return false;
@@ -36,6 +42,11 @@ public interface Callback<T> {
             @Override
             public void handleStepEnd(TimedStep step, long durationNanos) {
                 next.handleStepEnd(step, durationNanos);
+            }
+
+            @Override
+            public long prefetchState() {
+                return next.prefetchState();
             }
 
             @Override

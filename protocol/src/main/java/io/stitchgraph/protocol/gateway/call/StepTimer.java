@@ -16,6 +16,11 @@ public final class StepTimer<T> implements Callback<T> {
     private final Callback<T> callback;
     private @Nullable TimedStep step;
     private long stepStartNanos;
+
+    /** It is reported when the next step ends. A write then touches its callback only after the commit. */
+    private @Nullable TimedStep endedStep;
+
+    private long endedStepNanos;
     private boolean isDone;
 
     public StepTimer(Platform platform, EventClock clock, Callback<T> callback) {
@@ -32,11 +37,21 @@ public final class StepTimer<T> implements Callback<T> {
         long nowNanos = clock.getNanoTime();
         if (step != null) {
             platform.stepDurations().getHistogram(step).addDuration(nowNanos - stepStartNanos);
-            callback.handleStepEnd(step, nowNanos - stepStartNanos);
+            reportEndedStep();
+            endedStep = step;
+            endedStepNanos = nowNanos - stepStartNanos;
+        }
+        if (nextStep == null) {
+            reportEndedStep();
         }
         step = nextStep;
         stepStartNanos = nowNanos;
         isDone = nextStep == null;
+    }
+
+    @Override
+    public long prefetchState() {
+        return stepStartNanos + callback.prefetchState();
     }
 
     @Override
@@ -54,5 +69,11 @@ public final class StepTimer<T> implements Callback<T> {
     public void handleFailure(ErrorCode code, String message) {
         startStep(null);
         callback.handleFailure(code, message);
+    }
+
+    private void reportEndedStep() {
+        if (endedStep != null) {
+            callback.handleStepEnd(endedStep, endedStepNanos);
+        }
     }
 }

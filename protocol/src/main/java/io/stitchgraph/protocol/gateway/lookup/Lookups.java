@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Combines the point reads of one loop iteration into one call for each shard and kind. Owned by the event loop. */
 public final class Lookups {
     private static final int MAX_BATCH_ITEMS = 1024;
+    private static final int SATURATED_BATCH_ITEMS = 24;
     private static final int TYPICAL_LABEL_BYTES = 8;
     private static final int TYPICAL_KEY_BYTES = 32;
 
@@ -65,7 +66,7 @@ public final class Lookups {
             long version = response.value();
             context.view().observeVersion(version);
             ByteReader reader = response.payload().openReader();
-            Map<Map.Entry<Long, Long>, SummarySearch> searches = new LinkedHashMap<>();
+            Map<Map.Entry<Long, Long>, SummarySearch> searches = isSummary ? new LinkedHashMap<>() : Map.of();
             for (int item = 0; item < owners.size(); item++) {
                 Listener listener = owners.get(item);
                 boolean isNeeded = !listener.getRequest().isDone();
@@ -119,9 +120,14 @@ public final class Lookups {
         lastItemCounts = new int[openBatches.length];
     }
 
-    /** Returns true if the key with keyHash is normally looked up on this server. */
-    public boolean isLocal(long keyHash) {
-        return context.view().getNearestHost(context.partitioner().getShard(keyHash)) == context.serverId();
+    /**
+     * Returns true unless the key with keyHash is looked up on this server, and in batches so large that the server is
+     * saturated. A summary that may not be needed then costs more than a second round for those that are.
+     */
+    public boolean shouldReadAhead(long keyHash) {
+        int shardId = context.partitioner().getShard(keyHash);
+        return lastItemCounts[getSlot(shardId, false, true)] < SATURATED_BATCH_ITEMS
+                || context.view().getNearestHost(shardId) != context.serverId();
     }
 
     /** The key is a range of array. */

@@ -83,6 +83,14 @@ public final class NodeReader implements Lookups.Listener {
                 () -> readExactly(Math.max(minVersion, services.recentChanges().getLastVersion()), onDone));
     }
 
+    /** Like {@code Callback.prefetchState}. */
+    public long prefetchState() {
+        LookupResult node = nodes.length == 0 ? null : nodes[0];
+        return node == null
+                ? 0
+                : node.label + keys.getFirst().length + (node.summary == null ? 0 : node.summary.size());
+    }
+
     public long getVersion() {
         return Objects.requireNonNull(exactAt).version();
     }

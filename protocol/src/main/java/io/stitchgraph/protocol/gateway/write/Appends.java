@@ -28,6 +28,9 @@ final class Appends {
 
         void addEdges(int part, WriteBatchBuilder builder);
 
+        /** Like {@code Callback.prefetchState}. */
+        long prefetchState();
+
         void handleStored(long version);
 
         /** The edges belong to no version, and must be resolved again at minVersion or later. */
@@ -53,6 +56,10 @@ final class Appends {
 
         @Override
         public void handleResponse(CallResponse response) {
+            // The writes have left the cache during the commit. In a short loop, their misses overlap.
+            for (int item = 0; item < owners.size(); item++) {
+                prefetchSink += owners.get(item).prefetchState();
+            }
             for (int item = 0; item < owners.size(); item++) {
                 Write write = owners.get(item);
                 if (write.getRequest().isDone()) {
@@ -95,6 +102,10 @@ final class Appends {
     private final @Nullable Batch[] openBatches;
     private final List<Batch> unsentBatches = new ArrayList<>();
     private @Nullable WriteBatchBuilder spareBuilder;
+
+    /** Consumes the loaded values, so that the compiler keeps the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     Appends(ServerContext context, Dispatcher dispatcher, LogSelector selector) {
         this.context = context;

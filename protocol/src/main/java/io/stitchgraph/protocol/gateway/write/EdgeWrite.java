@@ -142,6 +142,11 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
     }
 
     @Override
+    public long prefetchState() {
+        return version + timer.prefetchState() + (check == null ? 0 : check.prefetchState());
+    }
+
+    @Override
     public int getDefaultShardId() {
         return defaultShardId;
     }

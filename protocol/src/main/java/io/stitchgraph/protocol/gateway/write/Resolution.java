@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Reads the facts that the edges of a write need: the label of each distinct key, and the summary of each component that
  * an edge may merge. The facts are columns by the key indexes of {@link WriteKeys}.
  *
- * <p>A summary needs its label first. A payment usually avoids that second round trip: another server returns the summary
- * with the label if it also hosts the component's home shard, and the source's summary is requested while the targets'
- * labels are still on their way. A replica on this server is asked early only for a key of the check, because most edges
- * need no summary and a second local round is fast.
+ * <p>A summary needs its label first. A payment usually avoids that second round trip: a replica returns the summary
+ * with the label if its server also hosts the component's home shard, and the source's summary is requested while the targets'
+ * labels are still on their way. A saturated replica on this server is asked early only for a key of the check,
+ * because most edges need no summary.
  */
 final class Resolution implements Lookups.Listener {
     /** The write. */
@@ -107,7 +107,7 @@ final class Resolution implements Lookups.Listener {
         for (int key = 0; key < keys.getEndpointCount(); key++) {
             if (keys.getKey(key) == key) {
                 long hash = keys.getHash(key);
-                boolean readsAhead = isPayment && !lookups.isLocal(hash);
+                boolean readsAhead = isPayment && lookups.shouldReadAhead(hash);
                 requestsSourceSummary |= readsAhead;
                 pendingLabelCount++;
                 lookups.findNode(
