@@ -198,6 +198,8 @@ public final class Dispatcher implements GroupCaller {
         selector.recordAnswer(groupId, senderId, pending.attemptCount);
         if (HedgePolicy.isPointRead(pending.request.groupRequest()) && senderId != context.serverId()) {
             hedges.addLookupSample(nowNanos - pending.progressNanos);
+        } else if (HedgePolicy.isPointRead(pending.request.groupRequest())) {
+            hedges.addLocalLookupSample(nowNanos - pending.progressNanos);
         }
     }
 
@@ -250,8 +252,11 @@ public final class Dispatcher implements GroupCaller {
         context.send(targetId, request);
         // The slack must not delay a refusal, which needs an attempt at each replica and then one more timeout.
         long spareNanos = pending.progressNanos + UNAVAILABLE_NANOS - context.getNanoTime();
-        long retryNanos =
-                hedges.computeRetryNanos(pending.request.groupRequest(), pending.isForLeader, pending.attemptCount);
+        long retryNanos = pending.attemptCount == 0
+                        && targetId == context.serverId()
+                        && request.groupRequest() instanceof GroupRequest.Lookup lookup
+                ? hedges.computeLocalRetryNanos(lookup)
+                : hedges.computeRetryNanos(pending.request.groupRequest(), pending.isForLeader, pending.attemptCount);
         scheduleRetry(
                 pending,
                 retryNanos

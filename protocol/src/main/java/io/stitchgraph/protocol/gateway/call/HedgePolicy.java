@@ -18,6 +18,7 @@ public final class HedgePolicy {
     private static final long MAX_REFUSAL_PAUSE_NANOS = 15 * MILLISECOND;
 
     private final LatencyEstimate lookupLatency = new LatencyEstimate(100 * MILLISECOND);
+    private final LatencyEstimate localLookupLatency = new LatencyEstimate(100 * MILLISECOND);
     private final LatencyEstimate appendLatency = new LatencyEstimate(500 * MILLISECOND);
 
     static boolean isPointRead(GroupRequest groupRequest) {
@@ -26,6 +27,20 @@ public final class HedgePolicy {
 
     void addLookupSample(long nanos) {
         lookupLatency.addSample(nanos);
+    }
+
+    void addLocalLookupSample(long nanos) {
+        localLookupLatency.addSample(nanos);
+    }
+
+    /**
+     * Like {@link #computeRetryNanos}, for the first attempt of a lookup on this server. Its hedge would pass the same busy
+     * loop, so it helps only if the replica waits for a version.
+     */
+    long computeLocalRetryNanos(GroupRequest.Lookup lookup) {
+        return lookup.minVersion() == 0
+                ? SLOW_OPERATION_NANOS
+                : Math.min(lookupLatency.getHedgeNanos() + 2 * localLookupLatency.getAverageNanos(), MAX_RETRY_NANOS);
     }
 
     void addAppendSample(long nanos) {

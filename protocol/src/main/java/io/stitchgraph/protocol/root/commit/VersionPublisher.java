@@ -22,8 +22,11 @@ import java.util.Objects;
 
 /** Sends the versions and the metadata of the root's leader to its subscribers, for one term. Owned by the event loop. */
 final class VersionPublisher {
-    /** A version with more deltas is part of a burst, in which a digest for every server would fill the leader's link. */
-    private static final int MAX_DIGESTED_BYTES = 64 << 10;
+    /** A version whose deltas, times the servers, exceed this is part of a burst. Its digest would fill the leader's link. */
+    private static final int MAX_TOTAL_DIGESTED_BYTES = 2 << 20;
+
+    private static final int MIN_DIGESTED_BYTES = 64 << 10;
+    private static final int MAX_DIGESTED_BYTES = 256 << 10;
 
     /** How long a status that a read waits for may wait for a version update, before it takes frames of its own. */
     private static final long SHIPPING_DELAY_NANOS = MILLISECOND;
@@ -143,7 +146,7 @@ final class VersionPublisher {
             }
         }
         // The root does not know what an activation changes.
-        Bytes digest = isActivation || deltaBytes > MAX_DIGESTED_BYTES
+        Bytes digest = isActivation || deltaBytes > computeMaxDigestedBytes()
                 ? Bytes.EMPTY
                 : Bytes.wrap(ChangeDigest.encode(shardDeltas, context.partitioner()));
         return new StreamMessage.VersionUpdate(
@@ -160,5 +163,13 @@ final class VersionPublisher {
 
     private ShardUpdate createPosition(int shardId) {
         return state.getBacklog(shardId).createPosition(state.getVersion());
+    }
+
+    private int computeMaxDigestedBytes() {
+        return Math.clamp(
+                MAX_TOTAL_DIGESTED_BYTES
+                        / context.view().getPlacement().servers().size(),
+                MIN_DIGESTED_BYTES,
+                MAX_DIGESTED_BYTES);
     }
 }

@@ -45,6 +45,20 @@ final class DispatcherTest {
     }
 
     @Test
+    void hedgesALocalLookupEarlyOnlyIfItMayWaitForAVersion() {
+        var host = new RecordingServer(hostIds.getFirst(), 9, 25, 0);
+        var hostDispatcher = new Dispatcher(host.context);
+        host.runTask(() -> hostDispatcher.callGroup(0, LOOKUP, () -> false, results::add));
+        host.runForMillis(50);
+        assertThat(host.takeReceiverIds(CallRequest.class)).containsExactly(hostIds.getFirst());
+
+        var pinnedLookup = new GroupRequest.Lookup(false, false, 7, Bytes.EMPTY);
+        host.runTask(() -> hostDispatcher.callGroup(0, pinnedLookup, () -> false, results::add));
+        host.runForMillis(6);
+        assertThat(host.takeReceiverIds(CallRequest.class)).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @Test
     void asksAnAvoidedReplicaOnlyAfterTheOthers() {
         int avoidedId = server.context.view().getNearestHost(0);
         server.avoidServers(avoidedId);
