@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +42,33 @@ final class Call<T> {
         }
     }
 
+    /** Ends the call when the caller completes it. A dependent action for that would cost each call two more objects. */
+    private final class Result extends CallFuture<T> {
+        Result() {
+            super(Call.this::fail);
+        }
+
+        @Override
+        public boolean complete(T value) {
+            return endCall(super.complete(value));
+        }
+
+        @Override
+        public boolean completeExceptionally(Throwable error) {
+            return endCall(super.completeExceptionally(error));
+        }
+
+        @Override
+        public boolean cancel(boolean mayInterrupt) {
+            return endCall(super.cancel(mayInterrupt));
+        }
+
+        private boolean endCall(boolean hasChanged) {
+            handleCompletion();
+            return hasChanged;
+        }
+    }
+
     /** The wait after a refusal for overload that has no Retry-After header. */
     static final long OVERLOAD_RETRY_MILLIS = 100;
 
@@ -54,7 +80,7 @@ final class Call<T> {
     /** With more calls pending, one that a window refuses does not wait, or their timers would saturate the I/O threads. */
     private static final int MAX_DELAYED_CALL_COUNT = 4096;
 
-    final CompletableFuture<T> result = new CallFuture<>(this::fail);
+    final CompletableFuture<T> result = new Result();
     final CallSettings settings;
     final long deadlineNanos;
 
@@ -82,7 +108,7 @@ final class Call<T> {
     /** The attempts that were sent and not rejected, so that they may take effect. */
     private int sentCount;
 
-    private boolean isFinished;
+    private volatile boolean isFinished;
     private boolean isSubmitted;
 
     /** The window in which the first attempt has a slot. The retry budget limits the others. */
@@ -129,7 +155,7 @@ final class Call<T> {
             return;
         }
         isSubmitted = true;
-        result.whenComplete((value, error) -> handleCompletion());
+
         home.submitCall(this);
         if (transport.isClosed()) {
             fail(Transport.createClosedError());
@@ -172,11 +198,15 @@ final class Call<T> {
     }
 
     void handleBody(Attempt attempt, Body body) {
-        succeed(attempt, () -> operation.decodeBody(body), System.nanoTime());
+        succeed(attempt, body, System.nanoTime());
     }
 
     void handleMessage(Attempt attempt, Response response, long nowNanos) {
-        home.run(() -> succeed(attempt, () -> ((StreamOperation<T>) operation).decodeMessage(response), nowNanos));
+        if (home.eventLoop.inEventLoop()) {
+            succeed(attempt, response, nowNanos);
+        } else {
+            home.submit(() -> succeed(attempt, response, nowNanos));
+        }
     }
 
     void handleFailure(Attempt attempt, StitchgraphException error, long retryAfterMillis) {
@@ -219,8 +249,7 @@ final class Call<T> {
     void start(long nowNanos) {
         if (transport.isClosed()) {
             fail(Transport.createClosedError());
-        } else if (!result.isDone()) {
-            home.timers.addCall(this, nowNanos);
+        } else if (isFinished || result.isDone()) { handleCompletion(); } else { home.timers.addCall(this, nowNanos);
             if (lastError == null) {
                 startAttempt(firstEndpoint, false, nowNanos);
             } else {
@@ -249,7 +278,11 @@ final class Call<T> {
         setTimer(hedgeDelayNanos, nowNanos);
         if (stream != null) {
             encodeMessage();
-            stream.loop.run(() -> stream.send(attempt));
+            if (stream.loop == home) {
+                stream.send(attempt);
+            } else {
+                stream.loop.submit(() -> stream.send(attempt));
+            }
         } else if (route.server() != null || transport.discovery.isComplete()) {
             transport.getHttpPool(home, endpoint).send(attempt);
         } else {
@@ -277,6 +310,7 @@ final class Call<T> {
     void handleTimer() {
         long nowNanos = System.nanoTime();
         if (result.isDone()) {
+            handleCompletion(); // Some methods of the future, such as obtrudeValue, bypass Result.
             return;
         }
         if (nowNanos - deadlineNanos >= 0) {
@@ -393,7 +427,8 @@ final class Call<T> {
         return delayNanos + ThreadLocalRandom.current().nextLong(delayNanos / 4 + 1);
     }
 
-    private void succeed(Attempt attempt, Supplier<T> decoder, long nowNanos) {
+    /** answer is a Response or a Body. */
+    private void succeed(Attempt attempt, Object answer, long nowNanos) {
         if (result.isDone()) {
             return;
         }
@@ -415,7 +450,9 @@ final class Call<T> {
         }
         T value;
         try {
-            value = decoder.get();
+            value = answer instanceof Response response
+                    ? ((StreamOperation<T>) operation).decodeMessage(response)
+                    : operation.decodeBody((Body) answer);
         } catch (RuntimeException e) {
             fail(
                     e instanceof StitchgraphException known
@@ -451,7 +488,7 @@ final class Call<T> {
 
     /** Ends a call whose future the caller has cancelled or completed. */
     private void handleCompletion() {
-        if (tryFinish()) {
+        if (!isFinished && tryFinish()) {
             release(describeOutcome(new StitchgraphException(ErrorCode.CANCELLED, "the caller cancelled the call")));
         }
     }
@@ -495,8 +532,10 @@ final class Call<T> {
     private void release(@Nullable StitchgraphException error) {
         transport.releaseCall();
         releaseWindow(/* isTimeout= */ false);
-        if (isSubmitted) {
-            home.run(() -> home.timers.removeCall(this));
+        if (home.eventLoop.inEventLoop()) {
+            home.timers.removeCall(this);
+        } else if (isSubmitted) {
+            home.submit(() -> home.timers.removeCall(this));
         }
         CallListener listener = settings.listener();
         if (listener != null) {

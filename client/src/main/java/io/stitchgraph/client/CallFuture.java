@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The future of a call, or one derived from it. Only the call knows whether its request has been sent. */
-final class CallFuture<T> extends CompletableFuture<T> {
+class CallFuture<T> extends CompletableFuture<T> {
     private final Consumer<StitchgraphException> abortAction;
 
     /** @param abortAction ends the call with a cause, and so completes this future */

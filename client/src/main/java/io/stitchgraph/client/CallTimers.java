@@ -95,6 +95,12 @@ final class CallTimers {
         if (dueCalls.size() < calls.size()) {
             scheduleScan(nextDelayNanos, nowNanos);
         }
-        dueCalls.forEach(call -> IoLoop.runGuarded(call::handleTimer));
+        for (Call<?> call : dueCalls) {
+            try {
+                call.handleTimer();
+            } catch (RuntimeException e) {
+                IoLoop.logFailure(e);
+            }
+        }
     }
 }

@@ -42,6 +42,9 @@ final class Endpoint {
     /** The streams that share a high rate of calls with the main one, each on another loop. */
     final List<StreamConnection> extraStreams = new CopyOnWriteArrayList<>();
 
+    /** More streams than this would share a thread of the server. */
+    volatile int threadCount = 1;
+
     final LongAdder streamedCallCount = new LongAdder();
 
     /** The last routing that this server sent. It is null until the server has proved to be of the cluster. */

@@ -23,6 +23,9 @@ final class GrpcStream extends Http2FrameAdapter {
         /** Precedes the first message, unless the server lacks {@link ClusterBinding#HEADER}. */
         void handleClusterHeader(String clusterId);
 
+        /** Precedes the first message. threadCount is the number of the server's threads for streams. */
+        void handleThreadCount(int threadCount);
+
         /** array is valid only during this call. The messages of one frame share nowNanos. */
         void handleMessage(byte[] array, int offset, int length, long nowNanos) throws IOException;
 
@@ -37,6 +40,7 @@ final class GrpcStream extends Http2FrameAdapter {
     }
 
     private static final String PATH = "/stitchgraph.v1.Stitchgraph/Exchange";
+    private static final String THREAD_COUNT_HEADER = "stitchgraph-thread-count";
     private static final int STREAM_ID = 3;
     private static final int PREFIX_BYTES = ProtobufWriter.FRAME_PREFIX_BYTES;
     private static final int MAX_MESSAGE_BYTES = 16 << 20;
@@ -160,7 +164,10 @@ final class GrpcStream extends Http2FrameAdapter {
         if (isLast || headers.status() == null || !"200".contentEquals(headers.status())) {
             close(new IOException("the server ended the stream with status=" + headers.status() + ", grpc-status="
                     + headers.get("grpc-status") + ", grpc-message=" + headers.get("grpc-message")));
-        } else if (headers.contains(ClusterBinding.HEADER)) {
+            return;
+        }
+        listener.handleThreadCount(headers.getInt(THREAD_COUNT_HEADER, 1));
+        if (headers.contains(ClusterBinding.HEADER)) {
             listener.handleClusterHeader(headers.get(ClusterBinding.HEADER).toString());
         }
     }

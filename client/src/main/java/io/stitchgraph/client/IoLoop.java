@@ -67,12 +67,8 @@ final class IoLoop {
     }
 
     /** An exception in the step of one call must not keep those of the others from running. */
-    static void runGuarded(Runnable step) {
-        try {
-            step.run();
-        } catch (RuntimeException e) {
-            Transport.logWarning("A step of a call threw an exception", e);
-        }
+    static void logFailure(RuntimeException failure) {
+        Transport.logWarning("A step of a call threw an exception", failure);
     }
 
     private void scheduleRound() {
@@ -92,8 +88,11 @@ final class IoLoop {
         roundNanos = nowNanos;
         int callCount = 0;
         for (Call<?> call; callCount < MAX_ROUND_CALL_COUNT && (call = newCalls.poll()) != null; callCount++) {
-            Call<?> newCall = call;
-            runGuarded(() -> newCall.start(roundNanos));
+            try {
+                call.start(nowNanos);
+            } catch (RuntimeException e) {
+                logFailure(e);
+            }
         }
         if (callCount == MAX_ROUND_CALL_COUNT || (intervalNanos > 0 && callCount > 0)) {
             // Unlike a submitted task, a scheduled one runs after the next poll of the sockets.

@@ -169,6 +169,11 @@ final class StreamConnection implements GrpcStream.Listener {
     }
 
     @Override
+    public void handleThreadCount(int threadCount) {
+        endpoint.threadCount = threadCount;
+    }
+
+    @Override
     public void handleRoundTrip(long roundTripNanos) {
         minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
         if (++pingCount < FIRST_PING_COUNT) {

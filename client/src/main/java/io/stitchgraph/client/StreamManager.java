@@ -127,7 +127,7 @@ final class StreamManager {
                 extra.loop.submit(extra::retire);
             }
         }
-        if (change > 0 && endpoint.stream != null && !dial.isOpeningExtra) {
+        if (change > 0 && 1 + extras.size() < endpoint.threadCount && endpoint.stream != null && !dial.isOpeningExtra) {
             int mainIndex = streamLoops.indexOf(endpoint.loop);
             IntStream.range(1, streamLoops.size())
                     .mapToObj(offset -> streamLoops.get(Math.floorMod(mainIndex - offset, streamLoops.size())))

@@ -13,9 +13,10 @@ class HighRateTest extends StreamFixture {
     private static final long MICROSECOND = 1000;
 
     @Test
-    void opensAStreamOnEachThreadUnderLoadAndRetiresThemAfterwards() throws Exception {
+    void opensAStreamForEachThreadOfABusyServerAndRetiresThemAfterwards() throws Exception {
         StubStreamServer server = startCluster(1).get(0);
-        ClientOptions options = createStreamOptions(server).setIoThreadCount(3).setMaxAttempts(1);
+        server.threadCount = 3;
+        ClientOptions options = createStreamOptions(server).setIoThreadCount(4).setMaxAttempts(1);
         options.callsPerSecondPerStream = 10;
         StitchgraphClient client = createRoutedClient(options);
 
@@ -45,6 +46,20 @@ class HighRateTest extends StreamFixture {
                 .exceptionally(error -> null)
                 .get(10, TimeUnit.SECONDS);
         assertThat(writes.join()).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void releasesACallWhoseFutureTheCallerHasOverwritten() throws Exception {
+        StubStreamServer server = startCluster(1).get(0);
+        StitchgraphClient client =
+                createRoutedClient(createStreamOptions(server).setMaxPendingCalls(200));
+        server.handler = request -> request.hasWriteEdges() ? null : server.createAnswer(request);
+        startWrites(client, 200).forEach(write -> write.obtrudeValue(7L));
+
+        waitUntil(() -> client.async()
+                .readVersion()
+                .handle((version, error) -> error == null)
+                .join());
     }
 
     @Test

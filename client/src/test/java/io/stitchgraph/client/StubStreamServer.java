@@ -72,6 +72,8 @@ final class StubStreamServer implements AutoCloseable {
     /** Delays everything that the server receives, as a distance would. */
     volatile long delayMillis;
 
+    volatile int threadCount = 1;
+
     private final SslContext sslContext;
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final List<Channel> streams = new CopyOnWriteArrayList<>();
@@ -236,7 +238,7 @@ final class StubStreamServer implements AutoCloseable {
             if (frame instanceof Http2HeadersFrame head) {
                 authorizations.add(String.valueOf(head.headers().get("authorization")));
                 streams.add(context.channel());
-                var headers = new DefaultHttp2Headers().status("200");
+                var headers = new DefaultHttp2Headers().status("200").addInt("stitchgraph-thread-count", threadCount);
                 if (hasClusterHeaderInStreams) {
                     headers.add(ClusterBinding.HEADER, routing.getClusterId());
                 }

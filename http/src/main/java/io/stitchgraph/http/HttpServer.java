@@ -185,7 +185,8 @@ public final class HttpServer implements AutoCloseable {
                 httpLoop,
                 new StreamHub(
                         context.withCompletionHandler(batch -> httpLoop.execute(() -> batch.forEach(Runnable::run))),
-                        calls)));
+                        calls,
+                        contexts.size())));
         protocolLoop.execute(() -> service.watchRouting(routing -> {
             var message = new RoutingMessage(options.cluster().clusterId(), routing);
             streamHubs.values().forEach(hub -> hub.publishRouting(message));

@@ -276,6 +276,7 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
                 .add(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE)
                 .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .add(RequestHead.CLUSTER_ID, hub.context.clusterId())
+                .addInt("stitchgraph-thread-count", hub.threadCount)
                 .add("grpc-accept-encoding", "identity");
     }
 

@@ -16,11 +16,15 @@ public final class StreamHub {
     public final ThreadContext context;
     public final GraphCalls calls;
 
+    /** The number of HTTP threads, and so of the connections that one client can use in parallel. */
+    final int threadCount;
+
     private final Set<GrpcConnection> connections = new HashSet<>();
     private @Nullable RoutingMessage routing;
     private boolean isDraining;
 
-    public StreamHub(ThreadContext context, GraphCalls calls) {
+    public StreamHub(ThreadContext context, GraphCalls calls, int threadCount) {
+        this.threadCount = threadCount;
         this.context = context;
         this.calls = calls;
     }
