@@ -249,7 +249,10 @@ final class Call<T> {
     void start(long nowNanos) {
         if (transport.isClosed()) {
             fail(Transport.createClosedError());
-        } else if (isFinished || result.isDone()) { handleCompletion(); } else { home.timers.addCall(this, nowNanos);
+        } else if (isFinished || result.isDone()) {
+            handleCompletion();
+        } else {
+            home.timers.addCall(this, nowNanos);
             if (lastError == null) {
                 startAttempt(firstEndpoint, false, nowNanos);
             } else {

@@ -22,52 +22,50 @@ import java.util.function.IntConsumer;
  * </pre>
  */
 public final class ChangeDigest {
-    // A slot of table: the tag, which is 0 or a label or short hash with its kind, and up to two values.
-    private static final int SLOT_LENGTH = 3;
-    private static final int KIND_BITS = 2;
-
-    /** The size and the ban count of a label. */
+    // The kinds of records.
     private static final int SUMMARY = 1;
-
-    /** The label that has absorbed a label. */
     private static final int LINK = 2;
-
-    /** The label of the one new node that has a hash, or NONE if the hash has a ban change or several new nodes. */
     private static final int KEY = 3;
+    private static final int KIND_BITS = 2;
+    private static final int KIND_MASK = (1 << KIND_BITS) - 1;
 
-    private static final int MIN_KEY_RECORD_BYTES = Integer.BYTES + 1;
+    private static final int NO_RECORD = -1;
+    private static final int SEVERAL_RECORDS = -2;
 
-    /** Open addressing, at most half full. Every gateway decodes every digest, so that allocates nothing else. */
-    private final long[] table;
+    private final byte[] array;
 
-    private final int slotMask;
+    /**
+     * Open addressing by label or short hash, at most half full. A slot is 0, or a record's offset in array with its kind.
+     * Every gateway indexes every digest, and reads few of its records.
+     */
+    private final int[] slots;
 
-    /** Has a bit for each label and short hash in table. Most facts miss it, which unlike a probe is a predictable branch. */
+    /** Has a bit for each label and short hash. Most facts miss it, which unlike a probe is a predictable branch. */
     private final long[] filter;
 
+    /** Keeps the array of reader. */
     public ChangeDigest(ByteReader reader) {
+        array = reader.getArray();
         ByteReader summaries = reader.readSlice();
         ByteReader links = reader.readSlice();
         ByteReader keys = reader.readSlice();
+
         int maxCount =
-                countVarints(summaries) / 3 + countVarints(links) / 2 + keys.getRemaining() / MIN_KEY_RECORD_BYTES;
-        slotMask = HashCommon.nextPowerOfTwo(2 * maxCount + 2) - 1;
-        table = new long[SLOT_LENGTH * (slotMask + 1)];
-        filter = new long[Math.max(1, (slotMask + 1) / 4)];
+                countVarints(summaries) / 3 + countVarints(links) / 2 + keys.getRemaining() / (Integer.BYTES + 1);
+        slots = new int[HashCommon.nextPowerOfTwo(2 * maxCount + 4)];
+        filter = new long[slots.length / 4];
         while (summaries.hasRemaining()) {
-            int slot = addSlot(summaries.readVarint(), SUMMARY);
-            table[slot + 1] = summaries.readVarint();
-            table[slot + 2] = summaries.readVarint();
+            addRecord(summaries.getPosition(), summaries.readVarint(), SUMMARY);
+            summaries.readVarint();
+            summaries.readVarint();
         }
         while (links.hasRemaining()) {
-            int slot = addSlot(links.readVarint(), LINK);
-            table[slot + 1] = links.readVarint();
+            addRecord(links.getPosition(), links.readVarint(), LINK);
+            links.readVarint();
         }
         while (keys.hasRemaining()) {
-            int hash = keys.readInt();
-            long label = keys.readVarint();
-            boolean isAmbiguous = table[findSlot(hash, KEY)] != 0;
-            table[addSlot(hash, KEY) + 1] = isAmbiguous ? Labels.NONE : label;
+            addRecord(keys.getPosition(), keys.readInt(), KEY);
+            keys.readVarint();
         }
     }
 
@@ -115,27 +113,27 @@ public final class ChangeDigest {
      * second match, and fails the attempt.
      */
     public boolean advanceFacts(LookupResult facts) {
-        if (!mayContain(shortenHash(facts.keyHash)) && !mayContain(facts.label)) {
-            return true;
-        }
-        int slot = findSlot(shortenHash(facts.keyHash), KEY);
-        if (table[slot] != 0) {
-            long newLabel = table[slot + 1];
+        int keyOffset = findValues(shortenHash(facts.keyHash), KEY);
+        if (keyOffset != NO_RECORD) {
+            long newLabel = keyOffset == SEVERAL_RECORDS
+                    ? Labels.NONE
+                    : openReader(keyOffset).readVarint();
             if (newLabel == Labels.NONE || facts.label != Labels.NONE || !facts.willExist) {
                 return false;
             }
             facts.label = newLabel;
         }
-        if (facts.label == Labels.NONE) {
+        if (facts.label == Labels.NONE || !mayContain(HashCommon.mix(facts.label))) {
             return true;
         }
-        slot = findSlot(facts.label, LINK);
-        if (table[slot] != 0) {
-            facts.label = table[slot + 1];
+        int linkOffset = findValues(facts.label, LINK);
+        if (linkOffset != NO_RECORD) {
+            facts.label = openReader(linkOffset).readVarint();
         }
-        slot = findSlot(facts.label, SUMMARY);
-        if (table[slot] != 0) {
-            facts.summary = new Summary(table[slot + 1], table[slot + 2], ShardSet.EMPTY);
+        int summaryOffset = findValues(facts.label, SUMMARY);
+        if (summaryOffset != NO_RECORD) {
+            ByteReader values = openReader(summaryOffset);
+            facts.summary = new Summary(values.readVarint(), values.readVarint(), ShardSet.EMPTY);
         }
         return true;
     }
@@ -157,28 +155,47 @@ public final class ChangeDigest {
         return Long.hashCode(hash);
     }
 
-    private boolean mayContain(long id) {
-        long hash = HashCommon.mix(id);
-        return (filter[(int) (hash >>> 6) & (filter.length - 1)] & 1L << hash) != 0;
+    private boolean mayContain(long hash) {
+        return (filter[getFilterIndex(hash)] & 1L << hash) != 0;
     }
 
-    private int addSlot(long id, int kind) {
-        long hash = HashCommon.mix(id);
-        filter[(int) (hash >>> 6) & (filter.length - 1)] |= 1L << hash;
-        int slot = findSlot(id, kind);
-        table[slot] = id << KIND_BITS | kind;
-        return slot;
+    private int getFilterIndex(long hash) {
+        return (int) (hash >>> 6) & (filter.length - 1);
     }
 
-    /** Returns the index in table of the slot of id, or of the free one that it would take. */
-    private int findSlot(long id, int kind) {
-        long tag = id << KIND_BITS | kind;
-        for (int probe = (int) HashCommon.mix(tag); ; probe++) {
-            int slot = SLOT_LENGTH * (probe & slotMask);
-            if (table[slot] == tag || table[slot] == 0) {
-                return slot;
+    private int getFirstSlot(long hash) {
+        return (int) (hash >>> Integer.SIZE) & (slots.length - 1);
+    }
+
+    private void addRecord(int offset, long id, int kind) {
+        long hash = HashCommon.mix(id);
+        filter[getFilterIndex(hash)] |= 1L << hash;
+        int slot = getFirstSlot(hash);
+        while (slots[slot] != 0) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        slots[slot] = offset << KIND_BITS | kind;
+    }
+
+    /** Returns the offset after id in its last record of that kind, NO_RECORD, or for a KEY also SEVERAL_RECORDS. */
+    private int findValues(long id, int kind) {
+        long hash = HashCommon.mix(id);
+        int result = NO_RECORD;
+        if (mayContain(hash)) {
+            for (int slot = getFirstSlot(hash); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+                if ((slots[slot] & KIND_MASK) == kind) {
+                    ByteReader reader = openReader(slots[slot] >>> KIND_BITS);
+                    if ((kind == KEY ? reader.readInt() : reader.readVarint()) == id) {
+                        result = kind == KEY && result != NO_RECORD ? SEVERAL_RECORDS : reader.getPosition();
+                    }
+                }
             }
         }
+        return result;
+    }
+
+    private ByteReader openReader(int offset) {
+        return new ByteReader(array, offset, array.length - offset);
     }
 
     private static int countVarints(ByteReader section) {
