@@ -156,6 +156,21 @@ class ConsoleBrowserTest {
     }
 
     @Test
+    void showsASlowPreviewAndOffersNoRemovalAfterItFails() throws Exception {
+        server.addStar("ip:1", 40);
+        openPage("?node=ip:1");
+        browser.click("#remove");
+        browser.waitForTexts("#action-result", "The preview for “ip:1” is running as operation 1-k3: 25%.");
+        assertThat(browser.findElement("#ban").isEnabled()).isFalse();
+
+        server.connect().post("/v1/operations/cancel", "{'operationId':'1-k3','reason':'test'}");
+
+        browser.waitForTextContaining("#action-result.bad", "failed, and nothing was removed");
+        browser.waitForTexts("dialog, #remove:enabled", "Remove…");
+        assertThat(server.service.operations.lastRemoval.isDryRun()).isTrue();
+    }
+
+    @Test
     void discardsASlowAnswerForThePreviousKey() throws Exception {
         server.addStar("card:9", 1);
         server.service.isHolding = true;
