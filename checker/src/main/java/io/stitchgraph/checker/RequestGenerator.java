@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -48,50 +47,6 @@ final class RequestGenerator {
     }
 
     Request createEdgeWrite(RandomGenerator random) {
-        return Request.createPost(Request.EDGES, createEdgeWriteBody(random));
-    }
-
-    /** Returns a write whose check searches the nearest ban, fresh or stale. */
-    Request createSearchingWrite(RandomGenerator random) {
-        Map<String, Object> query = createSearchLimits(random);
-        query.put("maxDegree", random.nextInt(1, 12));
-        if (random.nextInt(4) > 0) {
-            query.put("maxLagMillis", List.of(50, 2000, 60_000).get(random.nextInt(3)));
-        }
-        Map<String, Object> body = new TreeMap<>(createEdgeWriteBody(random));
-        body.put("nearestBan", query);
-        return Request.createPost(Request.EDGES, body);
-    }
-
-    Request createPathSearch(RandomGenerator random) {
-        long group = chooseActiveGroup(random);
-        Supplier<String> keys = random.nextInt(4) == 0 ? () -> chooseKey(random) : () -> chooseGroupKey(random, group);
-        Map<String, Object> body = createSearchLimits(random);
-        body.put("nodes", Stream.generate(keys).limit(random.nextInt(1, 4)).toList());
-        if (random.nextBoolean()) {
-            body.put("target", keys.get());
-        }
-        if (random.nextBoolean()) {
-            body.put("maxDegree", random.nextInt(12));
-        }
-        return addReadMode(random, Request.createPost(Request.PATHS, body));
-    }
-
-    private static Map<String, Object> createSearchLimits(RandomGenerator random) {
-        Map<String, Object> limits = new TreeMap<>();
-        if (random.nextBoolean()) {
-            limits.put("maxHops", random.nextInt(7));
-        }
-        if (random.nextInt(4) == 0) {
-            limits.put("edgeTypes", EDGE_TYPES.subList(0, random.nextInt(1, EDGE_TYPES.size())));
-        }
-        if (random.nextInt(4) == 0) {
-            limits.put("maxVisited", random.nextInt(1, 10));
-        }
-        return limits;
-    }
-
-    private Map<String, Object> createEdgeWriteBody(RandomGenerator random) {
         writeCount.incrementAndGet();
         long group = chooseActiveGroup(random);
         var edges = new ArrayList<Edge>();
@@ -104,7 +59,7 @@ final class RequestGenerator {
             checkKeys.addAll(List.of(source, target));
         }
         checkKeys.add(chooseKey(random));
-        return Map.of("edges", edges, "check", checkKeys);
+        return Request.createPost(Request.EDGES, Map.of("edges", edges, "check", checkKeys));
     }
 
     Request createBanWrite(RandomGenerator random) {
@@ -249,7 +204,7 @@ final class RequestGenerator {
         return versions.chooseVersion(random, Long.MAX_VALUE);
     }
 
-    private Request addReadMode(RandomGenerator random, Request request) {
+    Request addReadMode(RandomGenerator random, Request request) {
         return switch (random.nextInt(4)) {
             case 0 -> request.withParameter("version", chooseVersion(random));
             case 1 ->
@@ -259,7 +214,7 @@ final class RequestGenerator {
         };
     }
 
-    private String chooseKey(RandomGenerator random) {
+    String chooseKey(RandomGenerator random) {
         long group = chooseActiveGroup(random);
         return switch (random.nextInt(10)) {
             case 0 -> chooseGiantKey(random);

@@ -47,6 +47,7 @@ final class Workload implements AutoCloseable {
     private final RequestGenerator generator;
     private final BanVersioner banVersioner;
     private final ContentionGenerator contention;
+    private final SearchGenerator searches;
     private final OperationClient operations;
     private final Probes probes;
     private final Intensity intensity;
@@ -69,6 +70,7 @@ final class Workload implements AutoCloseable {
         this.client = client;
         this.generator = generator;
         contention = new ContentionGenerator(generator);
+        searches = new SearchGenerator(generator);
         banVersioner = new BanVersioner(generator);
         this.operations = operations;
         this.probes = probes;
@@ -175,10 +177,10 @@ final class Workload implements AutoCloseable {
     /** Repeats a path at its version on a random server, which must find the same one. */
     private void sendSearch(RandomGenerator random, int serverId) throws InterruptedException {
         if (random.nextBoolean()) {
-            sendRequest(serverId, addTimeout(random, generator.createSearchingWrite(random)));
+            sendRequest(serverId, addTimeout(random, searches.createWrite(random)));
             return;
         }
-        Request request = generator.createPathSearch(random);
+        Request request = searches.createPathSearch(random);
         Exchange search = sendRequest(serverId, addTimeout(random, request));
         if (search.succeeded()) {
             sendToAnyServer(
