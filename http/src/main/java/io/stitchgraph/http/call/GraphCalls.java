@@ -43,16 +43,22 @@ public final class GraphCalls {
         List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
         List<Edge> edges = write.edges();
         reserveResults(call, checkKeys);
+        ServiceLink link = call.context.selectLink(edges.size() + checkKeys.size());
         NearestBanQuery query = write.nearestBan();
         if (query != null) {
             var lagMeter = new SearchLagMeter(query.mode());
             call.<CheckResult>callService(
-                    callback -> service.writeEdgesAndSearch(
-                            edges, checkKeys, query, call.getRemainingMillis(), lagMeter.wrapCallback(callback)),
+                    link,
+                    callback -> link.service()
+                            .writeEdgesAndSearch(
+                                    edges,
+                                    checkKeys,
+                                    query,
+                                    call.getRemainingMillis(),
+                                    lagMeter.wrapCallback(callback)),
                     result -> finishCheck(call, lagMeter.addElapsedTime(result), handler));
             return;
         }
-        ServiceLink link = call.context.selectLink(edges.size() + checkKeys.size());
         call.<Components>callService(
                 link,
                 callback -> {

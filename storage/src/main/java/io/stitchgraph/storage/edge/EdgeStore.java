@@ -11,6 +11,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.platform.Platform;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class EdgeStore implements AutoCloseable {
 
     private final StoreContext context;
     private final Consumer<String> onCorruption;
+    private final List<NeighborhoodQuery> urgentQueries = new ArrayList<>();
     private TaskScope scope;
     private StoreContent content;
     private BooleanSupplier isCheckpointInTransfer = () -> false;
@@ -322,11 +324,15 @@ public final class EdgeStore implements AutoCloseable {
             boolean isUrgent,
             int maxResultBytes,
             Consumer<@Nullable ByteWriter> callback) {
-        submitStep(
-                isUrgent ? context.searchWorker : context.readWorker,
-                new NeighborhoodQuery(requests, maxResultBytes),
-                version,
-                callback);
+        var query = new NeighborhoodQuery(requests, version, maxResultBytes, callback);
+        if (!isUrgent) {
+            submitSteps(context.readWorker, List.of(query));
+            return;
+        }
+        if (urgentQueries.isEmpty()) {
+            context.loop.runAfterBatch(this::submitUrgentQueries);
+        }
+        urgentQueries.add(query);
     }
 
     /**
@@ -476,20 +482,29 @@ public final class EdgeStore implements AutoCloseable {
                 () -> callback.accept(null));
     }
 
-    private void submitStep(
-            Executor worker, NeighborhoodQuery query, long version, Consumer<@Nullable ByteWriter> callback) {
-        this.<@Nullable ByteWriter>submitRead(
+    /** The queries of one loop iteration share a task, because its handoffs cost more than a few reads. */
+    private void submitUrgentQueries() {
+        List<NeighborhoodQuery> queries = List.copyOf(urgentQueries);
+        urgentQueries.clear();
+        submitSteps(context.searchWorker, queries);
+    }
+
+    private void submitSteps(Executor worker, List<NeighborhoodQuery> queries) {
+        submitRead(
                 worker,
-                () -> createKeySource(version),
-                source -> query.readStep(source, context.limits.maxReadCost()),
-                result -> {
-                    if (result == null) {
-                        submitStep(worker, query, version, callback);
-                    } else {
-                        callback.accept(result);
+                () -> createKeySource(0),
+                source -> {
+                    NeighborhoodQuery.readSteps(queries, source, context.limits.maxReadCost());
+                    return queries;
+                },
+                _ -> {
+                    for (NeighborhoodQuery query : queries) {
+                        if (!query.finishIfComplete()) {
+                            submitSteps(worker, List.of(query));
+                        }
                     }
                 },
-                () -> callback.accept(null));
+                () -> queries.forEach(NeighborhoodQuery::fail));
     }
 
     private void submitHubStep(HubQuery query, long version, Consumer<@Nullable List<Hub>> callback) {

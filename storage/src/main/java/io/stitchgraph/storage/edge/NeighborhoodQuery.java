@@ -3,7 +3,10 @@ package io.stitchgraph.storage.edge;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +17,13 @@ final class NeighborhoodQuery {
     private final ByteReader requests;
     private final int maxResultBytes;
     private final ByteWriter results;
+    private final long version;
+    private final Consumer<@Nullable ByteWriter> callback;
     private int remainingCost;
+    private boolean isComplete;
 
     // The request in progress.
-    private final ByteWriter page = new ByteWriter(512);
+    private final ByteWriter page = new ByteWriter(256);
     private byte[] key = EdgeView.EMPTY;
     private int sourceHash;
     private long maxDegree;
@@ -28,20 +34,45 @@ final class NeighborhoodQuery {
     /** Where the request in progress continues, or null between two requests. */
     private @Nullable EdgeView position;
 
-    NeighborhoodQuery(ByteReader requests, int maxResultBytes) {
+    NeighborhoodQuery(ByteReader requests, long version, int maxResultBytes, Consumer<@Nullable ByteWriter> callback) {
         this.requests = requests;
+        this.version = version;
         this.maxResultBytes = maxResultBytes;
+        this.callback = callback;
         results = new ByteWriter(4 * requests.getRemaining());
     }
 
-    /** Examines up to maxCost entries. Returns the results, or null if another step must follow. */
-    @Nullable
-    ByteWriter readStep(EdgeSource source, int maxCost) {
+    /** Runs a step of each query on the runs of source, whose version is ignored. Queries of one version share their cursors. */
+    static void readSteps(List<NeighborhoodQuery> queries, EdgeSource source, int maxCost) {
+        Long2ObjectMap<SourceSeeker> seekersByVersion = new Long2ObjectArrayMap<>();
+        for (NeighborhoodQuery query : queries) {
+            var versionSource = new EdgeSource(
+                    source.chunks(), source.files(), source.history(), query.version, source.partitioner());
+            query.isComplete = query.readStep(
+                    versionSource,
+                    seekersByVersion.computeIfAbsent(query.version, _ -> new SourceSeeker(versionSource)),
+                    maxCost);
+        }
+    }
+
+    /** Runs the callback if the last step has completed this query, and returns whether it has. */
+    boolean finishIfComplete() {
+        if (isComplete) {
+            callback.accept(results);
+        }
+        return isComplete;
+    }
+
+    void fail() {
+        callback.accept(null);
+    }
+
+    /** Examines up to maxCost entries. Returns false if another step must follow. */
+    private boolean readStep(EdgeSource source, SourceSeeker seeker, int maxCost) {
         remainingCost = maxCost;
-        var seeker = new SourceSeeker(source);
         while (position != null || (requests.hasRemaining() && results.getLength() < maxResultBytes)) {
             if (!readNode(source, seeker, position == null ? startRequest(source.partitioner()) : position)) {
-                return null;
+                return false;
             }
             boolean isHub = degree > maxDegree;
             results.writeVarint(degree)
@@ -49,7 +80,7 @@ final class NeighborhoodQuery {
                     .writeBytes(isHub ? EdgeView.EMPTY : nextPagePosition);
             position = null;
         }
-        return results;
+        return true;
     }
 
     /** Returns the request's first position. */
