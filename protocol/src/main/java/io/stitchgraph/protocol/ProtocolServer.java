@@ -48,6 +48,7 @@ import io.stitchgraph.protocol.monitor.ServerMonitor;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
+import io.stitchgraph.protocol.removal.Removals;
 import io.stitchgraph.protocol.root.RootRoutes;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.protocol.shard.ShardRoutes;
@@ -133,6 +134,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         jobs.registerJob(
                 OperationKind.LOAD,
                 new BulkLoads(context, gateway, jobHost, replicas::getShard, monitor::getFreeMemoryBytes));
+        jobs.registerJob(OperationKind.REMOVAL, new Removals(context, gateway, jobHost, replicas::getShard));
         jobs.registerJob(
                 OperationKind.AUDIT,
                 AuditJob.registerPrograms(

@@ -101,7 +101,7 @@ public final class OperationLeader {
                 table.get().encode(writer);
                 caller.sendResult(0, Bytes.wrap(writer));
             }
-            case OperationRequest.ReadBlocks _ ->
+            case OperationRequest.ReadBlocks _, OperationRequest.ReadRemovals _ ->
                 throw new IllegalArgumentException("request=" + request + " is for the root's state");
             case OperationRequest.CheckCapacity check -> {
                 String refusal = LoadCapacity.findRefusal(
@@ -233,6 +233,7 @@ public final class OperationLeader {
         OperationTable current = table.get();
         OperationRecord record = switch (request) {
             case OperationChange.Start start -> current.findByName(start.definition());
+            case OperationChange.StartRemoval start -> current.findByName(start.definition());
             case OperationChange.ChangeBlocks change -> current.findByName(change.definition());
             case OperationChange.FinishPart finish -> current.findRecord(finish.id());
             case OperationChange.Fail fail -> current.findRecord(fail.id());

@@ -4,6 +4,8 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.protocol.job.Worker;
 import io.stitchgraph.protocol.restitch.LongArray;
+import io.stitchgraph.protocol.staging.GroupTable;
+import io.stitchgraph.protocol.staging.GroupTotals;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 

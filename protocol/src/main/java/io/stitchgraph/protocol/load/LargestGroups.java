@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.load;
 
+import io.stitchgraph.protocol.staging.GroupTotals;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -11,6 +11,7 @@ import io.stitchgraph.protocol.restitch.GraphLabeler;
 import io.stitchgraph.protocol.restitch.KeyDictionary;
 import io.stitchgraph.protocol.restitch.LongArray;
 import io.stitchgraph.protocol.restitch.ReplicaReader;
+import io.stitchgraph.protocol.staging.GroupTable;
 import io.stitchgraph.storage.history.DeltaBlock;
 
 /**

@@ -1,16 +1,21 @@
 package io.stitchgraph.protocol.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stitchgraph.core.Labels;
-import io.stitchgraph.core.MutableShardSet;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.job.Exchange;
+import io.stitchgraph.protocol.job.IndexExchange;
 import io.stitchgraph.protocol.job.Outbox;
 import io.stitchgraph.protocol.job.Worker;
 import io.stitchgraph.protocol.restitch.LongArray;
 import io.stitchgraph.protocol.restitch.LongDictionary;
 import io.stitchgraph.protocol.restitch.PairComponents;
 import io.stitchgraph.protocol.restitch.Vertices;
+import io.stitchgraph.protocol.staging.ChunkAppender;
+import io.stitchgraph.protocol.staging.GroupTable;
+import io.stitchgraph.protocol.staging.GroupTotals;
+import io.stitchgraph.protocol.staging.LiveSummaries;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntConsumer;
 
@@ -112,7 +117,7 @@ final class MergeRound {
         long[] pendingCount = {0};
         var exchange = new IndexExchange(startIndex, endIndex) {
             @Override
-            void writeRecords(int index, Outbox outbox) {
+            protected void writeRecords(int index, Outbox outbox) {
                 long vertex = requestedVertices.getKey(index);
                 outbox.beginRequest(Vertices.getOwner(vertex), index)
                         .writeVarint(vertex)
@@ -120,7 +125,7 @@ final class MergeRound {
             }
 
             @Override
-            void handleRecord(ByteReader record, ByteWriter reply) {
+            protected void handleRecord(int senderId, ByteReader record, ByteWriter reply) {
                 long vertex = record.readVarint();
                 long voidCount = record.readVarint();
                 int row = forest.addVertex(vertex);
@@ -153,7 +158,7 @@ final class MergeRound {
                 touchedRows.getCount(),
                 index -> forest.isLiveLabel(getTouchedRow(index)) ? table.getVertex(getTouchedRow(index)) : Labels.NONE,
                 version,
-                (index, summary) -> forest.updateSummary(getTouchedRow(index), summary),
+                (index, summary) -> forest.updateSummary(getTouchedRow(index), requireNonNull(summary)),
                 next);
     }
 
@@ -186,48 +191,13 @@ final class MergeRound {
         });
     }
 
-    /** Sends the records of a range of indexes. */
-    private abstract static class IndexExchange implements Exchange {
-        private final int endIndex;
-        private int nextIndex;
-
-        IndexExchange(int startIndex, int endIndex) {
-            this.endIndex = endIndex;
-            nextIndex = startIndex;
-        }
-
-        abstract void writeRecords(int index, Outbox outbox);
-
-        abstract void handleRecord(ByteReader record, ByteWriter reply);
-
-        /** Returns true to end the exchange early. Running it again continues with the next index. */
-        boolean isPaused() {
-            return false;
-        }
-
-        @Override
-        public boolean produceRecords(Outbox outbox) {
-            for (int count = 0; count < SLICE_SIZE && nextIndex < endIndex && !isPaused(); count++) {
-                writeRecords(nextIndex++, outbox);
-            }
-            return nextIndex < endIndex && !isPaused();
-        }
-
-        @Override
-        public void handleRecords(int senderId, ByteReader records, ByteWriter reply) {
-            while (records.hasRemaining()) {
-                handleRecord(records, reply);
-            }
-        }
-    }
-
     private final class GroupSum extends IndexExchange {
         GroupSum() {
             super(0, groups.getRowCount());
         }
 
         @Override
-        void writeRecords(int groupRow, Outbox outbox) {
+        protected void writeRecords(int groupRow, Outbox outbox) {
             long representative = groups.getVertex(groupRow);
             groups.getTotals(groupRow)
                     .encode(outbox.beginRecord(Vertices.getOwner(representative))
@@ -235,7 +205,7 @@ final class MergeRound {
         }
 
         @Override
-        void handleRecord(ByteReader record, ByteWriter reply) {
+        protected void handleRecord(int senderId, ByteReader record, ByteWriter reply) {
             ownedGroups.updateTotals(
                     ownedGroups.addRow(record.readVarint()),
                     group -> group.addTotals(table.createTotals().decodeFrom(record)));
@@ -248,13 +218,13 @@ final class MergeRound {
         }
 
         @Override
-        void writeRecords(int groupRow, Outbox outbox) {
+        protected void writeRecords(int groupRow, Outbox outbox) {
             long representative = groups.getVertex(groupRow);
             outbox.beginRequest(Vertices.getOwner(representative), groupRow).writeVarint(representative);
         }
 
         @Override
-        void handleRecord(ByteReader record, ByteWriter reply) {
+        protected void handleRecord(int senderId, ByteReader record, ByteWriter reply) {
             ownedGroups.getTotals(ownedGroups.findRow(record.readVarint())).encode(reply);
         }
 
@@ -286,12 +256,12 @@ final class MergeRound {
         }
 
         @Override
-        boolean isPaused() {
+        protected boolean isPaused() {
             return sentBytes >= worker.getBufferBytes();
         }
 
         @Override
-        void writeRecords(int touchedIndex, Outbox outbox) {
+        protected void writeRecords(int touchedIndex, Outbox outbox) {
             int row = getTouchedRow(touchedIndex);
             long vertex = table.getVertex(row);
             GroupTotals group = groups.getTotals((int) groupRows.get(touchedIndex));
@@ -317,7 +287,7 @@ final class MergeRound {
         }
 
         @Override
-        void handleRecord(ByteReader record, ByteWriter reply) {
+        protected void handleRecord(int senderId, ByteReader record, ByteWriter reply) {
             long label = record.readVarint();
             long target = record.readVarint();
             if (target != Labels.NONE) {
@@ -329,11 +299,10 @@ final class MergeRound {
         }
 
         private void sendLinks(long label, long target, GroupTotals receivers, Outbox outbox) {
-            MutableShardSet shards = receivers.copyShards();
-            for (int shardId = shards.getNextShard(0); shardId >= 0; shardId = shards.getNextShard(shardId + 1)) {
+            receivers.forEachShard(shardId -> {
                 outbox.beginRecord(shardId).writeVarint(label).writeVarint(target);
                 sentBytes += RECORD_BYTES;
-            }
+            });
         }
     }
 }

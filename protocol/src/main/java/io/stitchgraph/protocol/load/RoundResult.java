@@ -4,7 +4,6 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.replication.Replica;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,9 +28,6 @@ record RoundResult(
         List<StitcherSwitch.Component> groups) {
     /** The root ranks this many. Those of thousands of shards, each with its shard set, would exceed a log entry. */
     private static final int MAX_LIGHT_GROUP_COUNT = 128;
-
-    /** Leaves room for the other fields of the switch, which has a chunk count for each shard. */
-    private static final int MAX_SWITCH_BYTES = Replica.MAX_ENTRY_BYTES - (64 << 10);
 
     static RoundResult decode(ByteReader reader) {
         return new RoundResult(
@@ -62,12 +58,6 @@ record RoundResult(
                         .toList(),
                 results.stream().mapToLong(RoundResult::newNodeCount).sum(),
                 results.stream().mapToLong(RoundResult::componentCountChange).sum());
-    }
-
-    static boolean fitsLogEntry(StitcherSwitch changes) {
-        var writer = new ByteWriter();
-        changes.encode(writer);
-        return writer.getLength() <= MAX_SWITCH_BYTES;
     }
 
     byte[] encodeBytes() {

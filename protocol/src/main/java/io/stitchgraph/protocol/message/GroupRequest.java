@@ -45,15 +45,23 @@ public sealed interface GroupRequest extends Message
         }
     }
 
-    /** The response has, for each key, the versions of its last ban and its last unban request, or 0, as of at least version. */
-    record FindBanDecisions(long version, List<byte[]> keys) implements GroupRequest {
+    /** The response has, for each key, the versions of its last ban and its last unban request, or 0, as of at least version. It may lack a recent
+     * request that changed nothing, unless awaitsLog is set. */
+    record FindBanDecisions(long version, List<byte[]> keys, boolean awaitsLog) implements GroupRequest {
+        public FindBanDecisions(long version, List<byte[]> keys) {
+            this(version, keys, false);
+        }
+
         static FindBanDecisions decode(ByteReader reader) {
-            return new FindBanDecisions(reader.readVarint(), reader.readList(ByteReader::readBytes));
+            return new FindBanDecisions(
+                    reader.readVarint(), reader.readList(ByteReader::readBytes), reader.readBoolean());
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(version).writeList(keys, (key, out) -> out.writeBytes(key));
+            writer.writeVarint(version)
+                    .writeList(keys, (key, out) -> out.writeBytes(key))
+                    .writeBoolean(awaitsLog);
         }
     }
 

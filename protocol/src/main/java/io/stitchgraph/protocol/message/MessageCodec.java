@@ -99,6 +99,8 @@ public final class MessageCodec {
             new Type<>(108, StageRequest.Pause.class, StageRequest.Pause::decode),
             new Type<>(109, StageRequest.Resume.class, StageRequest.Resume::decode),
             new Type<>(97, StageRequest.Switch.class, StageRequest.Switch::decode),
+            new Type<>(155, StageRequest.AppendRules.class, StageRequest.AppendRules::decode),
+            new Type<>(156, StageRequest.SwitchRemoval.class, StageRequest.SwitchRemoval::decode),
             new Type<>(98, RootCommand.ChangeStage.class, RootCommand.ChangeStage::decode),
             new Type<>(99, ReplicaMessage.StageProgress.class, ReplicaMessage.StageProgress::decode),
             new Type<>(96, StageRequest.DropStage.class, _ -> new StageRequest.DropStage()),

@@ -4,12 +4,13 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.block.BlockChange;
 import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationResult;
 import java.util.List;
 import java.util.Map;
 
-/** The calls that stage a bulk load's edges and labels and switch to them, and that of the backfill. Each goes to a group's leader. */
+/** The calls that stage a bulk load or a removal and switch to it, and that of the backfill. Each goes to a group's leader. */
 public sealed interface StageRequest extends GroupRequest {
     /** What a stage entry of a shard's log holds. Applying one twice changes nothing. */
     sealed interface ShardRecord extends StageRequest {
@@ -23,6 +24,11 @@ public sealed interface StageRequest extends GroupRequest {
 
     /** A call for the root's leader, or what it logs. */
     sealed interface ForRoot extends StageRequest {}
+
+    /** A call that activates a stage. */
+    sealed interface AnySwitch extends ForRoot {
+        Switch labels();
+    }
 
     /**
      * Adds encoded edges to a load. The response's payload is their {@link LoadReceipts}, empty if the load is sealed.
@@ -114,7 +120,24 @@ public sealed interface StageRequest extends GroupRequest {
         }
     }
 
-    /** Logged by the leader after an activation: the load's edges get version, and the stage's chunks stay for good. */
+    /** Makes the activation of a stage a removal, with an encoded list of {@code RemovalRule}s. */
+    record AppendRules(long stageId, Bytes rules) implements LoadRecord {
+        static AppendRules decode(ByteReader reader) {
+            return new AppendRules(reader.readVarint(), Bytes.decode(reader));
+        }
+
+        @Override
+        public int getPayloadBytes() {
+            return rules.length();
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            rules.encode(writer.writeVarint(stageId));
+        }
+    }
+
+    /** Logged by the leader after an activation: the load's edges or the removal's rules get version, and the stage's chunks stay for good. */
     record CommitLoad(long operationId, long stageId, long version) implements LoadRecord {
         static CommitLoad decode(ByteReader reader) {
             return new CommitLoad(reader.readVarint(), reader.readVarint(), reader.readVarint());
@@ -215,7 +238,7 @@ public sealed interface StageRequest extends GroupRequest {
      * @param resultCounts the counts of the operation's result
      */
     record Switch(long stageId, long version, int[] chunkCounts, StitcherSwitch changes, Map<String, Long> resultCounts)
-            implements ForRoot {
+            implements AnySwitch {
         public static final long MOVED = 0;
 
         static Switch decode(ByteReader reader) {
@@ -227,6 +250,11 @@ public sealed interface StageRequest extends GroupRequest {
                     OperationResult.decode(reader).counts());
         }
 
+        @Override
+        public Switch labels() {
+            return this;
+        }
+
         public OperationResult createResult() {
             return new OperationResult(version + 1, resultCounts, List.of());
         }
@@ -236,6 +264,27 @@ public sealed interface StageRequest extends GroupRequest {
             Labels.encodeSequences(chunkCounts, writer.writeVarint(stageId).writeVarint(version));
             changes.encode(writer);
             createResult().encode(writer);
+        }
+    }
+
+    /** The switch of a removal. It also completes sharingResults and applies blocks, and has no effect if one of those operations has ended. */
+    record SwitchRemoval(Switch labels, List<SharingResult> sharingResults, BlockChange blocks) implements AnySwitch {
+        /** The result of a further removal. */
+        public record SharingResult(long operationId, OperationResult result) {}
+
+        static SwitchRemoval decode(ByteReader reader) {
+            return new SwitchRemoval(
+                    Switch.decode(reader),
+                    reader.readList(in -> new SharingResult(in.readVarint(), OperationResult.decode(in))),
+                    BlockChange.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            labels.encode(writer);
+            writer.writeList(
+                    sharingResults, (sharing, out) -> sharing.result().encode(out.writeVarint(sharing.operationId())));
+            blocks.encode(writer);
         }
     }
 

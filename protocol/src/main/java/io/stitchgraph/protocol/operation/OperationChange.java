@@ -74,6 +74,20 @@ public sealed interface OperationChange extends OperationRequest {
         }
     }
 
+    /** Adds a removal with an encoded {@link RemovalDefinition}, unless one has its name. */
+    @SuppressWarnings("ArrayRecordComponent") // No removal is compared or modified.
+    record StartRemoval(OperationRecord.Definition definition, byte[] removal) implements OperationChange {
+        static StartRemoval decode(ByteReader reader) {
+            return new StartRemoval(OperationRecord.Definition.decode(reader), reader.readBytes());
+        }
+
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            definition.encode(writer);
+            writer.writeBytes(removal);
+        }
+    }
+
     /** Ends an unfinished operation without effect. */
     record Fail(long id, String reason) implements OperationChange {
         @Override

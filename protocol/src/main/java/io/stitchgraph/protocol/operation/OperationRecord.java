@@ -44,7 +44,7 @@ public record OperationRecord(
      * What the request that started an operation has fixed.
      *
      * @param name unique among the operations of one kind, so that a repeated request finds the operation
-     * @param tag random, so that the public id of another cluster's operation matches none here
+     * @param tag random, so that the public id of another cluster's operation matches none here. A removal's is a keyed hash of its request.
      * @param version the version that an audit reads, otherwise 0
      * @param partCount 0 unless this is a load
      */
@@ -119,8 +119,11 @@ public record OperationRecord(
 
     /** Returns the id that clients see. */
     public String formatPublicId() {
-        return Long.toString(id, Character.MAX_RADIX) + "-"
-                + Integer.toUnsignedString(definition.tag(), Character.MAX_RADIX);
+        return formatPublicId(id, definition.tag());
+    }
+
+    static String formatPublicId(long id, int tag) {
+        return Long.toString(id, Character.MAX_RADIX) + "-" + Integer.toUnsignedString(tag, Character.MAX_RADIX);
     }
 
     public boolean isEnded() {

@@ -11,6 +11,7 @@ public sealed interface OperationRequest
         permits OperationChange,
                 OperationRequest.CheckCapacity,
                 OperationRequest.ReadBlocks,
+                OperationRequest.ReadRemovals,
                 OperationRequest.ReadStatuses,
                 OperationRequest.ReadTable,
                 OperationRequest.ReportProgress,
@@ -31,6 +32,14 @@ public sealed interface OperationRequest
         @Override
         public void encodeFields(ByteWriter writer) {
             writer.writeVarint(entryCount).writeVarint(copyVersion);
+        }
+    }
+
+    /** Asks for the list of {@link RemovalTable#selectCandidates}. */
+    record ReadRemovals(long id) implements OperationRequest {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarint(id);
         }
     }
 
@@ -106,7 +115,9 @@ public sealed interface OperationRequest
                         CheckCapacity.class,
                         in -> new CheckCapacity(in.readVarint(), in.readVarint(), in.readVarint())),
                 new Type(OperationChange.ChangeBlocks.class, OperationChange.ChangeBlocks::decode),
-                new Type(ReadBlocks.class, in -> new ReadBlocks(in.readVarint32(), in.readVarint())));
+                new Type(ReadBlocks.class, in -> new ReadBlocks(in.readVarint32(), in.readVarint())),
+                new Type(OperationChange.StartRemoval.class, OperationChange.StartRemoval::decode),
+                new Type(ReadRemovals.class, in -> new ReadRemovals(in.readVarint())));
 
         private Codec() {}
 

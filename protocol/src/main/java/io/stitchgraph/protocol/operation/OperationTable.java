@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,22 +21,38 @@ import org.jspecify.annotations.Nullable;
  * @param revision grows with each change, and is at least the root's version at that change. An operation's id is the
  *     revision that added it, so a gap in the versions also skips the ids of a lost history.
  * @param forgottenVersion no operation that has left the table made a later version
- * @param forgottenLoadIds the loads that were done when they left the table, whose uploads a salvage must include
+ * @param forgottenLoads the loads that were done when they left the table, which a salvage includes and a removal can undo
  * @param records by id
  */
 public record OperationTable(
-        long revision, long forgottenVersion, List<Long> forgottenLoadIds, List<OperationRecord> records) {
+        long revision, long forgottenVersion, List<ForgottenLoad> forgottenLoads, List<OperationRecord> records) {
     public static final OperationTable EMPTY = new OperationTable(0, 0, List.of(), List.of());
-    /** Of each kind. */
+    /** Of each kind but removals. */
     public static final int MAX_UNFINISHED_COUNT = 16;
+
+    /** Removals that wait share a switch, so a longer queue takes no longer. */
+    private static final int MAX_UNFINISHED_REMOVAL_COUNT = 64;
 
     public static final int MAX_ENDED_COUNT = 100;
 
     /**
      * 0.4.0 wrote version 1, which lacks changeRevision, and each part's digest, banState and finishVersion. Versions 1 and
-     * 2 lack forgottenLoadIds.
+     * 2 lack forgottenLoads, and version 3 has only their ids.
      */
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
+
+    /** @param version 0 if a release before 0.6.0 dropped the record */
+    public record ForgottenLoad(long id, int tag, long version) {
+        static ForgottenLoad decode(ByteReader reader, int formatVersion) {
+            return formatVersion < 4
+                    ? new ForgottenLoad(reader.readVarint(), 0, 0)
+                    : new ForgottenLoad(reader.readVarint(), reader.readInt(), reader.readVarint());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(id).writeInt(tag).writeVarint(version);
+        }
+    }
 
     /** What a table knows about something that an operation or one of its attempts has staged. */
     public enum Fate {
@@ -58,14 +75,18 @@ public record OperationTable(
         return new OperationTable(
                 reader.readVarint(),
                 reader.readVarint(),
-                formatVersion < 3 ? List.of() : reader.readList(ByteReader::readVarint),
+                formatVersion < 3 ? List.of() : reader.readList(in -> ForgottenLoad.decode(in, formatVersion)),
                 reader.readList(in -> OperationRecord.decode(in, formatVersion)));
     }
 
     public void encode(ByteWriter writer) {
         writer.writeByte(FORMAT_VERSION).writeVarint(revision).writeVarint(forgottenVersion);
-        writer.writeList(forgottenLoadIds, (id, out) -> out.writeVarint(id));
+        writer.writeList(forgottenLoads, ForgottenLoad::encode);
         writer.writeList(records, OperationRecord::encode);
+    }
+
+    public static int getMaxUnfinishedCount(OperationKind kind) {
+        return kind == OperationKind.REMOVAL ? MAX_UNFINISHED_REMOVAL_COUNT : MAX_UNFINISHED_COUNT;
     }
 
     public @Nullable OperationRecord findRecord(long id) {
@@ -103,7 +124,22 @@ public record OperationTable(
 
     /** Returns whether the load has taken effect, however long ago. */
     public boolean isLoadDone(long id) {
-        return getFate(id) == Fate.DONE || forgottenLoadIds.contains(id);
+        return getFate(id) == Fate.DONE || forgottenLoads.stream().anyMatch(load -> load.id() == id);
+    }
+
+    /** Returns the version of the load with publicId if it has taken effect, however long ago. */
+    public OptionalLong findLoadVersion(String publicId) {
+        OperationRecord record = findByPublicId(publicId);
+        if (record != null) {
+            return record.getKind() == OperationKind.LOAD && record.result() != null
+                    ? OptionalLong.of(record.result().version())
+                    : OptionalLong.empty();
+        }
+        return forgottenLoads.stream()
+                .filter(load ->
+                        OperationRecord.formatPublicId(load.id(), load.tag()).equals(publicId))
+                .mapToLong(ForgottenLoad::version)
+                .findAny();
     }
 
     /** Returns the fate of what belongs to one attempt, such as its staged labels. */
@@ -133,6 +169,8 @@ public record OperationTable(
     public OperationTable applyChange(OperationChange change, long rootVersion) {
         OperationRecord changed = switch (change) {
             case OperationChange.Start start -> applyStart(start, computeNextRevision(rootVersion));
+            case OperationChange.StartRemoval start ->
+                applyStart(new OperationChange.Start(start.definition(), null), computeNextRevision(rootVersion));
             case OperationChange.FinishPart finish -> applyFinishPart(finish, rootVersion);
             case OperationChange.Fail fail -> applyFail(fail);
             case OperationChange.ChangeBlocks _ -> null; // It makes a version, and so needs addDoneOperation.
@@ -162,7 +200,7 @@ public record OperationTable(
                     : record.withRecovery(newRevision);
             return recovered.withChangeRevision(newRevision);
         });
-        return new OperationTable(newRevision, forgottenVersion, forgottenLoadIds, List.copyOf(newRecords));
+        return new OperationTable(newRevision, forgottenVersion, forgottenLoads, List.copyOf(newRecords));
     }
 
     /** Adds an operation that has begun and ended in the version of result. */
@@ -196,7 +234,7 @@ public record OperationTable(
             if (records.stream()
                             .filter(other -> !other.isEnded() && other.getKind() == definition.kind())
                             .count()
-                    >= MAX_UNFINISHED_COUNT) {
+                    >= getMaxUnfinishedCount(definition.kind())) {
                 return null;
             }
             return new OperationRecord(
@@ -282,7 +320,7 @@ public record OperationTable(
             newRecords.add(changed);
         }
         long newForgottenVersion = forgottenVersion;
-        List<Long> newLoadIds = new ArrayList<>(forgottenLoadIds);
+        List<ForgottenLoad> newLoads = new ArrayList<>(forgottenLoads);
         // The most recently ended records stay, however early they started, because their clients are about to read
         // them.
         List<OperationRecord> ended = newRecords.stream()
@@ -294,13 +332,11 @@ public record OperationTable(
             OperationResult result = forgotten.result();
             newForgottenVersion = Math.max(newForgottenVersion, result == null ? 0 : result.version());
             if (result != null && forgotten.getKind() == OperationKind.LOAD) {
-                newLoadIds.add(forgotten.id());
+                newLoads.add(
+                        new ForgottenLoad(forgotten.id(), forgotten.definition().tag(), result.version()));
             }
         }
         return new OperationTable(
-                computeNextRevision(rootVersion),
-                newForgottenVersion,
-                List.copyOf(newLoadIds),
-                List.copyOf(newRecords));
+                computeNextRevision(rootVersion), newForgottenVersion, List.copyOf(newLoads), List.copyOf(newRecords));
     }
 }

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.stitchgraph.core.Keys;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.NodeBatch;
-import io.stitchgraph.core.StoredSummary;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.job.JobException;
@@ -47,7 +46,7 @@ public final class ReplicaReader {
     }
 
     /** Receives the result for one position of the input. */
-    public interface ResultConsumer<T> {
+    public interface ResultConsumer<T extends @Nullable Object> {
         void acceptResult(int position, T result);
     }
 
@@ -101,16 +100,6 @@ public final class ReplicaReader {
             });
         };
         runBatches(0, count, version, createSlice, next);
-    }
-
-    /** Reads the summaries of live labels whose home is this shard. getLabel returns NONE to skip a position. */
-    public void readSummaries(
-            int count,
-            IntToLongFunction getLabel,
-            long version,
-            ResultConsumer<StoredSummary> consumer,
-            Runnable next) {
-        readLabels(count, getLabel, version, (index, label) -> index.findSummary(label, version), consumer, next);
     }
 
     /** Calls read on the event loop for the label of each position. getLabel returns NONE to skip a position. */

@@ -287,6 +287,9 @@ public final class ShardReplica implements StateMachine {
     public void handleCall(Caller caller, GroupRequest groupRequest) {
         switch (groupRequest) {
             case GroupRequest.Lookup lookup -> reader.handleLookup(caller, lookup);
+            case GroupRequest.FindBanDecisions search
+            when search.awaitsLog() ->
+                barrier.runWhenStored(caller, search.version(), () -> reader.handleBanSearch(caller, search));
             case GroupRequest.FindBanDecisions search -> reader.handleBanSearch(caller, search);
             case GroupRequest.Scan scan when scan.isSalvage() -> handleSalvageScan(caller, scan);
             case GroupRequest.Scan scan -> scanner.handleScan(caller, scan);

@@ -9,6 +9,7 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.staging.StagingAttempt;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ final class RoundResultTest {
 
         StitcherSwitch changes = RoundResult.combineResults(createResults(), heavyThreshold);
 
-        assertThat(RoundResult.fitsLogEntry(changes)).isTrue();
+        assertThat(StagingAttempt.fitsLogEntry(changes)).isTrue();
         assertThat(changes.addedComponents())
                 .extracting(group -> (int) group.summary().size())
                 .containsExactlyInAnyOrderElementsOf(
@@ -34,7 +35,7 @@ final class RoundResultTest {
 
     @Test
     void detectsHeavyGroupsThatExceedOneLogEntry() {
-        assertThat(RoundResult.fitsLogEntry(RoundResult.combineResults(createResults(), MIN_SIZE)))
+        assertThat(StagingAttempt.fitsLogEntry(RoundResult.combineResults(createResults(), MIN_SIZE)))
                 .isFalse();
     }
 

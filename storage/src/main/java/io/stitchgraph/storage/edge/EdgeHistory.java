@@ -22,6 +22,19 @@ record EdgeHistory(VersionMarks marks, RemovalIndex removals) {
 
     /** Returns the first version since the edge of entry was last absent, or {@link #ABSENT} if readVersion lacks it. */
     long findFirstVersion(EdgeView entry, long readVersion) {
+        int start = findFirstIndex(entry, readVersion);
+        return start <= entry.laterCount && entry.getVersion(start) <= readVersion ? entry.getVersion(start) : ABSENT;
+    }
+
+    /** Returns whether a removal just after readVersion would take the edge of entry with rule, which lists neither edges nor nodes. */
+    boolean isMatchedNext(EdgeView entry, long readVersion, RemovalRule rule) {
+        int start = findFirstIndex(entry, readVersion);
+        int end = countVersionsBefore(entry, start, readVersion + 1);
+        return start < end && isMatch(new RemovalIndex.VersionRule(readVersion, rule), entry, start, end);
+    }
+
+    /** Returns the index of the first version of entry that no removal up to readVersion hides. */
+    private int findFirstIndex(EdgeView entry, long readVersion) {
         int start = 0;
         if (entry.version < removals.getLastVersion()) {
             start = countVersionsBefore(entry, 0, removals.findLastListing(entry, readVersion));
@@ -33,7 +46,7 @@ record EdgeHistory(VersionMarks marks, RemovalIndex removals) {
                 }
             }
         }
-        return start <= entry.laterCount && entry.getVersion(start) <= readVersion ? entry.getVersion(start) : ABSENT;
+        return start;
     }
 
     /** Returns whether adding version to storedEntry would be redundant. */
@@ -111,12 +124,17 @@ record EdgeHistory(VersionMarks marks, RemovalIndex removals) {
             return entry.getVersion(start) >= fromVersion && entry.getVersion(start) <= toVersion;
         }
         int last = end - 1;
-        while (last >= start && removals.isUndone(entry.getVersion(last), rule.version())) {
+        while (last >= start && isUndone(entry.getVersion(last), rule)) {
             last--;
         }
         return last < start
                 || (rule.rule() instanceof RemovalRule.Expiry(long periodVersion)
                         && entry.getVersion(last) < periodVersion);
+    }
+
+    private boolean isUndone(long version, RemovalIndex.VersionRule rule) {
+        return removals.isUndone(version, rule.version())
+                || (rule.rule() instanceof RemovalRule.Load(long loadVersion) && loadVersion == version);
     }
 
     private long findNextWrite(EdgeView entry, int startIndex) {

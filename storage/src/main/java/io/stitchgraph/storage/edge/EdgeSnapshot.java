@@ -43,12 +43,23 @@ public final class EdgeSnapshot implements AutoCloseable {
 
     /** The cursor's read-ahead takes at most maxBufferBytes for all runs together, besides one block of each. */
     public EdgeCursor openCursor(int partIndex, int partCount, int maxBufferBytes) {
-        int readAheadBytes = Math.min(
-                BUFFER_BYTES, maxBufferBytes / Math.max(1, source.files().size()));
+
         Objects.checkIndex(partIndex, partCount);
         int maxSourceHash = (int) (computeMinSourceHash(partIndex + 1, partCount) - 1);
         return new SnapshotCursor(
-                this, source, (int) computeMinSourceHash(partIndex, partCount), maxSourceHash, readAheadBytes);
+                this,
+                source,
+                (int) computeMinSourceHash(partIndex, partCount),
+                maxSourceHash,
+                /* minVersion= */ 0,
+                computeReadAheadBytes(maxBufferBytes));
+    }
+
+    /** Returns a cursor over the edges that were written after afterVersion. With skipsMatches it has only those that preview keeps. */
+    public PreviewCursor openPreview(
+            RemovalPreview preview, long afterVersion, boolean skipsMatches, int maxBufferBytes) {
+        return new PreviewCursor(
+                this, source, preview, afterVersion, skipsMatches, computeReadAheadBytes(maxBufferBytes));
     }
 
     /** Makes the cursors fail. */
@@ -77,6 +88,11 @@ public final class EdgeSnapshot implements AutoCloseable {
             return new SnapshotUnavailableException(reason);
         }
         return failure;
+    }
+
+    private int computeReadAheadBytes(int maxBufferBytes) {
+        return Math.min(
+                BUFFER_BYTES, maxBufferBytes / Math.max(1, source.files().size()));
     }
 
     private static long computeMinSourceHash(int partIndex, int partCount) {

@@ -19,10 +19,16 @@ record EdgeSource(
 
     /** Returns the forward entries from start, among which are some reverse entries and some of later versions. */
     MergeIterator openForwardEntries(EdgeView start, int readAheadBytes) {
+        return openForwardEntries(start, 0, readAheadBytes);
+    }
+
+    /** Like {@link #openForwardEntries(EdgeView, int)}, but the versions below minVersion may be missing. */
+    MergeIterator openForwardEntries(EdgeView start, long minVersion, int readAheadBytes) {
         List<RunCursor> cursors = listRuns().stream()
                 .map(run -> run.openCursor(readAheadBytes, version))
                 .toList();
         cursors.forEach(RunCursor::skipReverseEntries);
+        cursors.forEach(cursor -> cursor.setMinVersion(minVersion));
         return MergeIterator.openCursors(cursors, start);
     }
 

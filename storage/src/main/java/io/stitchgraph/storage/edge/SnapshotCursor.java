@@ -4,11 +4,12 @@ import io.stitchgraph.platform.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one range of source hashes of an {@link EdgeSnapshot}. */
-final class SnapshotCursor implements EdgeCursor {
+sealed class SnapshotCursor implements EdgeCursor permits PreviewCursor {
     private final EdgeSnapshot snapshot;
     private final EdgeSource source;
     private final int minSourceHash;
     private final int maxSourceHash;
+    private final long minVersion;
     private final int readAheadBytes;
     private final ByteWriter lastSource = new ByteWriter();
     private @Nullable MergeIterator edges;
@@ -16,7 +17,15 @@ final class SnapshotCursor implements EdgeCursor {
     private long firstVersion;
     private boolean isNewSource;
 
-    SnapshotCursor(EdgeSnapshot snapshot, EdgeSource source, int minSourceHash, int maxSourceHash, int readAheadBytes) {
+    /** The cursor may omit versions below minVersion. */
+    SnapshotCursor(
+            EdgeSnapshot snapshot,
+            EdgeSource source,
+            int minSourceHash,
+            int maxSourceHash,
+            long minVersion,
+            int readAheadBytes) {
+        this.minVersion = minVersion;
         this.readAheadBytes = readAheadBytes;
         this.snapshot = snapshot;
         this.minSourceHash = minSourceHash;
@@ -29,12 +38,12 @@ final class SnapshotCursor implements EdgeCursor {
         snapshot.requireAvailable();
         try {
             if (edges == null) {
-                edges = source.openForwardEntries(EdgeView.createLowerBound(minSourceHash), readAheadBytes);
+                edges = source.openForwardEntries(EdgeView.createLowerBound(minSourceHash), minVersion, readAheadBytes);
             }
             for (EdgeView next = edges.readNextEdge();
                     next != null && EdgeView.getSourceHash(next.sortKey) <= maxSourceHash;
                     next = edges.readNextEdge()) {
-                firstVersion = next.isReverse() ? EdgeHistory.ABSENT : source.findFirstVersion(next);
+                firstVersion = next.isReverse() ? EdgeHistory.ABSENT : selectEntry(next);
                 if (firstVersion != EdgeHistory.ABSENT) {
                     viewEdge(next);
                     return true;
@@ -94,6 +103,11 @@ final class SnapshotCursor implements EdgeCursor {
     @Override
     public long getVersion() {
         return firstVersion;
+    }
+
+    /** Returns the first version of a forward entry's edge, or {@link EdgeHistory#ABSENT} to skip it. */
+    long selectEntry(EdgeView entry) {
+        return source.findFirstVersion(entry);
     }
 
     private void viewEdge(EdgeView next) {

@@ -38,6 +38,20 @@ final class SourceSeeker {
         return new MergeIterator(matches);
     }
 
+    /** Adds to entry the versions that any run has of its edge. */
+    void addStoredVersions(EdgeView entry) {
+        for (int index = 0; index < cursors.length; index++) {
+            if (runs.get(index).mayContainSource(EdgeView.getSourceHash(entry.sortKey))) {
+                RunCursor cursor = openCursor(index);
+                if (cursor.findEdge(entry)) {
+                    for (int position = 0; position <= cursor.laterCount; position++) {
+                        entry.addVersion(cursor.getVersion(position));
+                    }
+                }
+            }
+        }
+    }
+
     private RunCursor openCursor(int index) {
         RunCursor cursor = cursors[index];
         if (cursor == null) {

@@ -1,7 +1,9 @@
 package io.stitchgraph.protocol.gateway.upload;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Callback;
@@ -13,6 +15,7 @@ import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.block.BlockChange;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
+import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.coordinator.RootCaller;
 import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.call.Call;
@@ -30,11 +33,15 @@ import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.operation.PartEnd;
+import io.stitchgraph.protocol.operation.RemovalDefinition;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.storage.edge.RemovalRule;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +136,22 @@ public final class OperationCalls implements OperationService, RootCaller {
     @Override
     public void startRemoval(
             String requestId, RemovalRequest request, long timeoutMillis, Callback<OperationStatus> callback) {
-        callback.handleFailure(ErrorCode.UNAVAILABLE, "this build runs no removals");
+        LongSupplier remainingMillis = startTimeout(timeoutMillis);
+        boolean blocks = request.selector() instanceof RemovalRequest.Nodes nodes && nodes.blocks();
+        Consumer<RemovalRule> start = rule -> startRemoval(
+                requestId,
+                new RemovalDefinition(rule, blocks, request.removesIsolatedNodes(), request.isDryRun()),
+                remainingMillis.getAsLong(),
+                callback);
+        switch (request.selector()) {
+            case RemovalRequest.Edges(List<Edge> edges) -> start.accept(new RemovalRule.Edges(edges));
+            case RemovalRequest.Nodes nodes -> start.accept(new RemovalRule.Nodes(nodes.keys()));
+            case RemovalRequest.Versions(long fromVersion, long toVersion) ->
+                start.accept(new RemovalRule.VersionRange(fromVersion, toVersion));
+            case RemovalRequest.Load(String publicId) ->
+                findLoadVersion(
+                        publicId, remainingMillis, callback, version -> start.accept(new RemovalRule.Load(version)));
+        }
     }
 
     @Override
@@ -251,6 +273,52 @@ public final class OperationCalls implements OperationService, RootCaller {
         });
     }
 
+    /** The tag is a hash of the request, so that another request with the same id is not taken for a retry. */
+    private void startRemoval(
+            String requestId, RemovalDefinition removal, long timeoutMillis, Callback<OperationStatus> callback) {
+        byte[] encoded = removal.encodeBytes();
+        int tag = (int) (getPartitioner().hashKey(encoded) ^ getPartitioner().hashKey(requestId.getBytes(UTF_8)));
+        var definition = new OperationRecord.Definition(OperationKind.REMOVAL, requestId, tag, 0, 0);
+        startOperation(new OperationChange.StartRemoval(definition, encoded), timeoutMillis, callback, status -> {
+            if (status.record().definition().tag() == tag) {
+                callback.handleSuccess(status);
+            } else {
+                callback.handleFailure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "operation %s has this requestId and another request; choose another requestId"
+                                .formatted(status.record().formatPublicId()));
+            }
+        });
+    }
+
+    /** Reading the status first shows that the root's leader is current. */
+    private void findLoadVersion(
+            String publicId, LongSupplier remainingMillis, Callback<?> callback, LongConsumer onFound) {
+        Callback<ByteReader> onTable = forwardFailure(callback, answer -> {
+            OptionalLong version = OperationTable.decode(answer).findLoadVersion(publicId);
+            long upgradeVersion = services.context().view().getUpgradeVersion();
+            if (version.isEmpty()) {
+                callback.handleFailure(
+                        ErrorCode.INVALID_ARGUMENT, "loadOperationId must be the id of a bulk load that is done");
+            } else if (upgradeVersion == ClusterView.UNKNOWN_VERSION) {
+                callback.handleFailure(ErrorCode.UNAVAILABLE, "this server has not heard from the root yet");
+            } else if (version.getAsLong() <= upgradeVersion) {
+                callback.handleFailure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "loadOperationId names a load from before release 0.6.0, which did not record the other writes of its edges");
+            } else {
+                onFound.accept(version.getAsLong());
+            }
+        });
+        getOperation(
+                publicId,
+                remainingMillis.getAsLong(),
+                forwardFailure(
+                        callback,
+                        _ -> startCall(
+                                admission, new OperationRequest.ReadTable(), remainingMillis.getAsLong(), onTable)));
+    }
+
     private void startOperation(
             OperationChange start, long timeoutMillis, Callback<?> callback, Consumer<OperationStatus> onStarted) {
         callForStatus(start, timeoutMillis, forwardFailure(callback, status -> {
@@ -259,7 +327,9 @@ public final class OperationCalls implements OperationService, RootCaller {
             } else {
                 callback.handleFailure(
                         ErrorCode.RESOURCE_EXHAUSTED,
-                        OperationTable.MAX_UNFINISHED_COUNT
+                        (start instanceof OperationChange.StartRemoval
+                                        ? OperationTable.getMaxUnfinishedCount(OperationKind.REMOVAL)
+                                        : OperationTable.MAX_UNFINISHED_COUNT)
                                 + " operations of this kind are unfinished; wait for one, or cancel one");
             }
         }));

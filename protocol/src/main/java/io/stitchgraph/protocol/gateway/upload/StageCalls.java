@@ -141,6 +141,12 @@ public final class StageCalls {
         });
     }
 
+    /** Passes true once the rules of a removal are durable on the shard. */
+    public void appendRules(
+            int shardId, StageRequest.AppendRules append, BooleanSupplier isCancelled, Callback<Boolean> callback) {
+        callLeader(shardId, append, isCancelled, callback, _ -> callback.handleSuccess(true));
+    }
+
     /** Passes chunkCount once the shard's running replicas have that many chunks in their label indexes. */
     public void awaitChunks(
             long stageId, int shardId, int chunkCount, BooleanSupplier isCancelled, Callback<Integer> callback) {
@@ -168,7 +174,7 @@ public final class StageCalls {
 
     /** Passes the version of the switch, or nothing if the version has moved. Until then no chunk may be appended. */
     public void switchLabels(
-            StageRequest.Switch request, BooleanSupplier isCancelled, Callback<OptionalLong> callback) {
+            StageRequest.AnySwitch request, BooleanSupplier isCancelled, Callback<OptionalLong> callback) {
         callLeader(
                 Placement.ROOT,
                 request,

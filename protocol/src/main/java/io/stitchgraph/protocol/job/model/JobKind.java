@@ -4,5 +4,6 @@ package io.stitchgraph.protocol.job.model;
 public enum JobKind {
     AUDIT,
     REPLICA_DIGEST,
-    LOAD
+    LOAD,
+    REMOVAL
 }

@@ -4,12 +4,14 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.core.merge.Stitcher;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.coordinator.OperationLeader;
+import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
@@ -17,6 +19,7 @@ import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationRequest;
+import io.stitchgraph.protocol.operation.RemovalTable;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.state.RootState;
 import io.stitchgraph.protocol.root.state.ShardBacklog;
@@ -58,7 +61,7 @@ public final class RootLeader {
         versions = new VersionPublisher(context, state, publisher, term);
         placements = new PlacementChanger(context, state, appender);
         restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
-        stages = new StageCoordinator(context, state, appender::enqueueCommand);
+        stages = new StageCoordinator(context, state, appender::enqueueCommand, versions::requestShipping);
         operations = new OperationLeader(
                 context, state::getOperations, change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
         maintenance = new CoalescingTask(context, this::runMaintenance);
@@ -181,7 +184,14 @@ public final class RootLeader {
     }
 
     public void manageOperations(Caller caller, OperationRequest request) {
-        operations.handleCall(caller, request);
+        if (request instanceof OperationRequest.ReadRemovals(long id)) {
+            caller.sendResult(
+                    0,
+                    Bytes.wrap(new ByteWriter()
+                            .writeList(state.getRemovals().selectCandidates(id), RemovalTable.Pending::encode)));
+        } else {
+            operations.handleCall(caller, request);
+        }
     }
 
     public void changeStage(Caller caller, StageRequest.ForRoot call) {
@@ -191,7 +201,7 @@ public final class RootLeader {
     /** Follows {@link #handleApplied} for an entry with a step of a stage. */
     public void handleStageApplied(StageRequest.ForRoot step) {
         state.readStitcher(Stitcher::listRankedLabels, rankedLabels -> stages.handleApplied(step, rankedLabels));
-        if (step instanceof StageRequest.Switch) {
+        if (step instanceof StageRequest.AnySwitch) {
             maintenance.runSoon();
         }
     }

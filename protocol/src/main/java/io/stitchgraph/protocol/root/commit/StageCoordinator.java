@@ -11,6 +11,9 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.message.VersionMarkers;
+import io.stitchgraph.protocol.operation.OperationKind;
+import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.root.state.RootStage;
 import io.stitchgraph.protocol.root.state.RootState;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Logs the calls that reserve labels, pause and switch, for one {@link RootLeader}, and holds back the reports during a
@@ -32,6 +36,7 @@ final class StageCoordinator {
     private final ServerContext context;
     private final RootState state;
     private final Consumer<RootCommand> commandQueue;
+    private final LongConsumer requestShipping;
     private final CoalescingTask pauseTimeout;
 
     /** The callers of the queued commands, by the command's number. */
@@ -43,7 +48,9 @@ final class StageCoordinator {
     private boolean isPaused;
     private long pauseDeadlineNanos;
 
-    StageCoordinator(ServerContext context, RootState state, Consumer<RootCommand> commandQueue) {
+    StageCoordinator(
+            ServerContext context, RootState state, Consumer<RootCommand> commandQueue, LongConsumer requestShipping) {
+        this.requestShipping = requestShipping;
         this.context = context;
         this.state = state;
         this.commandQueue = commandQueue;
@@ -58,17 +65,19 @@ final class StageCoordinator {
     void enqueueReport(RootCommand.Report report) {
         if (!isPaused) {
             commandQueue.accept(report);
-        } else if (report.resolvedVersion() != RootCommand.Report.NO_VERSION) {
+        } else if (report.resolvedVersion() != RootCommand.Report.NO_VERSION && !awaitsShipments()) {
             heldReports
                     .computeIfAbsent(report.shardId(), _ -> new ArrayList<>())
                     .add(report);
         } else {
-            // The switch waits for these chunks, and the cut reaches them only through the earlier reports.
+            // The switch waits for these chunks or shipments, and the cut reaches them only through the earlier
+            // reports.
             heldReports
                     .getOrDefault(report.shardId(), List.of())
                     .forEach(held -> commandQueue.accept(held.toExpired()));
             heldReports.remove(report.shardId());
-            commandQueue.accept(report);
+            commandQueue.accept(
+                    report.resolvedVersion() == RootCommand.Report.NO_VERSION ? report : report.toExpired());
         }
     }
 
@@ -83,7 +92,8 @@ final class StageCoordinator {
         if (callers.containsValue(caller)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
         } else if ((call instanceof StageRequest.Reserve reserve && reserve.labelCounts().length != shardCount)
-                || (call instanceof StageRequest.Switch request && request.chunkCounts().length != shardCount)) {
+                || (call instanceof StageRequest.AnySwitch request
+                        && request.labels().chunkCounts().length != shardCount)) {
             caller.sendInvalid("the call must have a count for each of shardCount=" + shardCount);
         } else if (call instanceof StageRequest.Resume(long stageId)) {
             endPauseOf(stageId);
@@ -93,8 +103,8 @@ final class StageCoordinator {
             enqueueCommand(call);
             if (call instanceof StageRequest.Pause pause) {
                 startPause(pause);
-            } else if (call instanceof StageRequest.Switch request) {
-                endPauseOf(request.stageId());
+            } else if (call instanceof StageRequest.AnySwitch request) {
+                endPauseOf(request.labels().stageId());
             }
         }
     }
@@ -117,10 +127,13 @@ final class StageCoordinator {
         }
         RootStage stage = state.getStage();
         boolean isAlive = stage.isAlive(state.getOperations());
+        if (command instanceof StageRequest.Pause && isRemoval()) {
+            requestShipping.accept(state.getVersion());
+        }
         switch (command) {
             case StageRequest.Reserve reserve -> answerReserve(caller, reserve);
-            case StageRequest.Switch request
-            when request.stageId() == stage.stageId() && (isAlive || !stage.isOpen()) ->
+            case StageRequest.AnySwitch request
+            when request.labels().stageId() == stage.stageId() && (isAlive || !stage.isOpen()) ->
                 caller.sendResult(isAlive ? StageRequest.Switch.MOVED : stage.switchVersion(), Bytes.EMPTY);
             case StageRequest.Pause pause
             when pause.stageId() == stage.stageId() && isAlive ->
@@ -131,13 +144,32 @@ final class StageCoordinator {
         }
     }
 
+    private boolean isRemoval() {
+        OperationRecord record =
+                state.getOperations().findRecord(state.getStage().operationId());
+        return record != null && record.getKind() == OperationKind.REMOVAL;
+    }
+
+    /**
+     * A removal reads the edges of the paused version, and any report may have a shipment of those. So until they are handed over,
+     * each report advances its cut at once, without a version. The switch would expire its writes anyway.
+     */
+    private boolean awaitsShipments() {
+        return isRemoval()
+                && (appliedCount < queuedCount
+                        || state.getShipping()
+                                        .computeStatus(new VersionMarkers(state.getVersion(), 0, List.of()), 0)
+                                        .computeLowestVersion()
+                                < state.getVersion());
+    }
+
     private void answerReserve(Caller caller, StageRequest.Reserve reserve) {
         RootStage stage = state.getStage();
         if (!state.getOperations().isCurrent(reserve.operationId(), reserve.attempt(), reserve.recoveryRevision())) {
             caller.sendInvalid(
                     "attempt=%d of operationId=%d has ended".formatted(reserve.attempt(), reserve.operationId()));
         } else if (!stage.isAlive(state.getOperations())) {
-            caller.sendInvalid("a shard has too few unused labels for this load");
+            caller.sendInvalid("a shard has too few unused labels for this operation");
         } else if (stage.operationId() != reserve.operationId()) {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
         } else {

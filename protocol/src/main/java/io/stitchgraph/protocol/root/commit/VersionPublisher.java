@@ -102,7 +102,7 @@ final class VersionPublisher {
     }
 
     private ShippingStatus computeShipping() {
-        var markers = new VersionMarkers(state.getVersion(), /* lastRemovalVersion= */ 0, List.of());
+        var markers = new VersionMarkers(state.getVersion(), state.getRemovals().lastVersion(), List.of());
         return state.getShipping().computeStatus(markers, requestedVersion);
     }
 

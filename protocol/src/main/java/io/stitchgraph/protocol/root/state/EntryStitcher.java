@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationTable;
+import io.stitchgraph.protocol.operation.RemovalTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class EntryStitcher {
             OperationTable operations,
             RootStage stage,
             BlockList blocks,
+            RemovalTable removals,
             @Nullable StitchResult stageEffects,
             @Nullable String mismatch) {}
 
@@ -49,6 +51,7 @@ final class EntryStitcher {
     private OperationTable operations;
     private RootStage stage;
     private BlockList blocks;
+    private RemovalTable removals;
     private boolean hasAcceptedReport;
     private @Nullable String mismatch;
 
@@ -58,7 +61,9 @@ final class EntryStitcher {
             long version,
             OperationTable operations,
             RootStage stage,
-            BlockList blocks) {
+            BlockList blocks,
+            RemovalTable removals) {
+        this.removals = removals;
         this.stage = stage;
         this.blocks = blocks;
         this.operations = operations;
@@ -82,6 +87,7 @@ final class EntryStitcher {
     Result stitchCommands(List<RootCommand> commands, VersionBuffer buffer) {
         List<@Nullable VersionAssignment> assignments = new ArrayList<>(commands.size());
         List<RootCommand> assignedReports = new ArrayList<>(commands.size());
+        long oldRevision = operations.revision();
         List<RootCommand.MetadataCommand> metadataCommands = resolveMetadataCommands(commands);
         int reportCount = 0;
         StitchResult stageEffects = null;
@@ -94,7 +100,7 @@ final class EntryStitcher {
                     assignedReports.add(report);
                 }
             } else if (command instanceof RootCommand.ChangeOperation(OperationChange change)) {
-                operations = operations.applyChange(change, version);
+                applyOperationChange(change);
             } else if (command instanceof RootCommand.ChangeStage(StageRequest.ForRoot step)) {
                 stageEffects = applyStageStep(step);
             }
@@ -110,6 +116,9 @@ final class EntryStitcher {
                 stitcher.repeatHeavyUpdates(buffer);
             }
         }
+        if (operations.revision() != oldRevision) {
+            removals = removals.retainUnfinished(operations);
+        }
         return new Result(
                 assignments,
                 metadataCommands,
@@ -119,8 +128,17 @@ final class EntryStitcher {
                 operations,
                 stage,
                 blocks,
+                removals,
                 stageEffects,
                 mismatch);
+    }
+
+    private void applyOperationChange(OperationChange change) {
+        long oldRevision = operations.revision();
+        operations = operations.applyChange(change, version);
+        if (change instanceof OperationChange.StartRemoval start && operations.revision() != oldRevision) {
+            removals = removals.withPending(new RemovalTable.Pending(operations.revision(), version, start.removal()));
+        }
     }
 
     private @Nullable StitchResult applyStageStep(StageRequest.ForRoot step) {
@@ -131,6 +149,11 @@ final class EntryStitcher {
         version++;
         stage = change.stage();
         operations = change.operations();
+        if (step instanceof StageRequest.SwitchRemoval removal) {
+            removals = removals.withLastVersion(version);
+            BlockChange newBlocks = blocks.selectEffective(removal.blocks());
+            blocks = newBlocks.countHashes() == 0 ? blocks : blocks.withChange(version, newBlocks);
+        }
         return change.effects();
     }
 

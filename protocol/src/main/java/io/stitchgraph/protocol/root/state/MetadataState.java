@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.ClusterMetadata.IdEpoch;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationTable;
+import io.stitchgraph.protocol.operation.RemovalTable;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +39,7 @@ final class MetadataState {
     private RootStage stage = RootStage.NONE;
     private OperationTable operations = OperationTable.EMPTY;
     private BlockList blocks = BlockList.EMPTY;
+    private RemovalTable removals = RemovalTable.EMPTY;
     private int clusterVersion;
     private long upgradeVersion;
     /** Counts from this object's creation. Only the leader uses it, to match its steps with their commits. */
@@ -67,6 +69,7 @@ final class MetadataState {
         state.clusterVersion = formatVersion == 1 ? 0 : reader.readVarint32();
         state.upgradeVersion = formatVersion == 1 ? 0 : reader.readVarint();
         state.blocks = formatVersion == 1 ? BlockList.EMPTY : BlockList.decode(reader);
+        state.removals = formatVersion == 1 ? RemovalTable.EMPTY : RemovalTable.decode(reader);
         return state;
     }
 
@@ -78,6 +81,7 @@ final class MetadataState {
         stage.encode(writer);
         writer.writeVarint(clusterVersion).writeVarint(upgradeVersion);
         blocks.encode(writer);
+        removals.encode(writer);
     }
 
     int getClusterVersion() {
@@ -94,6 +98,14 @@ final class MetadataState {
 
     void setBlocks(BlockList blocks) {
         this.blocks = blocks;
+    }
+
+    RemovalTable getRemovals() {
+        return removals;
+    }
+
+    void setRemovals(RemovalTable removals) {
+        this.removals = removals;
     }
 
     RootStage getStage() {

@@ -11,6 +11,8 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationTable;
 import java.util.Arrays;
 import java.util.List;
@@ -76,24 +78,47 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
                                 shardId -> new StageDelta.Reserve(sequences[shardId], reserve.labelCounts()[shardId]),
                                 List.of()));
             }
-            case StageRequest.Switch request
-            when request.stageId() == stageId && request.version() == version && isAlive(operations) ->
-                new Change(
-                        new RootStage(stageId, operationId, attempt, firstSequences, version + 1),
-                        operations.applyChange(
-                                new OperationChange.Complete(operationId, attempt, request.createResult()),
-                                version + 1),
-                        createEffects(
-                                firstSequences.length,
-                                shardId ->
-                                        new StageDelta.Activate(stageId, operationId, request.chunkCounts()[shardId]),
-                                stitcher.applySwitch(version + 1, request.changes())));
+            case StageRequest.AnySwitch any
+            when any.labels().stageId() == stageId && any.labels().version() == version && isAlive(operations) -> {
+                StageRequest.Switch request = any.labels();
+                OperationTable completed = completeOperations(any, operations);
+                yield completed == null
+                        ? null
+                        : new Change(
+                                new RootStage(stageId, operationId, attempt, firstSequences, version + 1),
+                                completed,
+                                createEffects(
+                                        firstSequences.length,
+                                        shardId -> new StageDelta.Activate(
+                                                stageId, operationId, request.chunkCounts()[shardId]),
+                                        stitcher.applySwitch(version + 1, request.changes())));
+            }
             case StageRequest.DropStage _
             when isOpen() && !isAlive(operations) ->
                 new Change(
                         NONE, operations, createEffects(firstSequences.length, _ -> new StageDelta.Drop(), List.of()));
             default -> null;
         };
+    }
+
+    /** Returns null if an operation that shares the switch has ended. */
+    private @Nullable OperationTable completeOperations(StageRequest.AnySwitch request, OperationTable operations) {
+        OperationResult result = request.labels().createResult();
+        OperationTable table =
+                operations.applyChange(new OperationChange.Complete(operationId, attempt, result), result.version());
+        if (request instanceof StageRequest.SwitchRemoval removal) {
+            for (StageRequest.SwitchRemoval.SharingResult sharing : removal.sharingResults()) {
+                OperationRecord record = table.findRecord(sharing.operationId());
+                if (record == null || record.isEnded()) {
+                    return null;
+                }
+                table = table.applyChange(
+                        new OperationChange.Complete(
+                                record.id(), record.attempt().number(), sharing.result()),
+                        result.version());
+            }
+        }
+        return table;
     }
 
     private static StitchResult createEffects(

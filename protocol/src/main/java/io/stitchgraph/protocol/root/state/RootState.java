@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.operation.OperationTable;
+import io.stitchgraph.protocol.operation.RemovalTable;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.storage.history.DeltaBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -85,7 +86,13 @@ public final class RootState {
         placement = stored.placement();
         version = stored.version();
         entryStitcher = new EntryStitcher(
-                stitcher, backlogs, version, metadata.getOperations(), metadata.getStage(), metadata.getBlocks());
+                stitcher,
+                backlogs,
+                version,
+                metadata.getOperations(),
+                metadata.getStage(),
+                metadata.getBlocks(),
+                metadata.getRemovals());
         windowBytes = stitcher.getWindowBytes();
     }
 
@@ -129,6 +136,10 @@ public final class RootState {
 
     public BlockList getBlocks() {
         return metadata.getBlocks();
+    }
+
+    public RemovalTable getRemovals() {
+        return metadata.getRemovals();
     }
 
     public RootStage getStage() {
@@ -209,6 +220,7 @@ public final class RootState {
         metadata.setOperations(result.operations());
         metadata.setStage(result.stage());
         metadata.setBlocks(result.blocks());
+        metadata.setRemovals(result.removals());
         if (version > previousVersion) {
             metadata.recordVersion(version, result.labelSequences());
         }

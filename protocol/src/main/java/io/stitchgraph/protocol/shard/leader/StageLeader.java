@@ -123,6 +123,7 @@ public final class StageLeader {
             case StageRequest.AppendBackfill(int originId, long startPosition, long endPosition, Bytes batch) ->
                 admitCall(caller, new StageRequest.AppendBackfill(originId, startPosition, endPosition, batch.copy()));
             case StageRequest.AppendChunks append -> admitCall(caller, append);
+            case StageRequest.AppendRules append -> admitCall(caller, append);
             default ->
                 caller.sendInvalid("a shard takes no " + groupRequest.getClass().getSimpleName());
         }
@@ -186,6 +187,7 @@ public final class StageLeader {
                 new Answer(caller, index, log.getBackfill().getPosition(append.originId()), Bytes.EMPTY);
             case StageRequest.AppendChunks append ->
                 new Answer(caller, index, stages.getChunks().getChunkCount(append.stageId()), Bytes.EMPTY);
+            case StageRequest.AppendRules _ -> new Answer(caller, index, 0, Bytes.EMPTY);
             default -> throw new IllegalArgumentException("no caller sends " + record);
         };
     }
@@ -270,8 +272,8 @@ public final class StageLeader {
                     new StageRequest.CommitLoad(activation.operationId(), activation.stageId(), activation.version()));
             return;
         }
-        for (long stageId : stages.getChunks().getStageIds()) {
-            if (stageId <= version && stageId != stage.getStageId() && !stages.isCommitted(stageId)) {
+        for (long stageId : stages.listUncommittedStages()) {
+            if (stageId <= version && stageId != stage.getStageId()) {
                 addOwnRecord(new StageRequest.DropChunks(stageId));
             }
         }

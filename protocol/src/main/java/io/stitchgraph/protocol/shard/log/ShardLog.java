@@ -412,8 +412,9 @@ public final class ShardLog {
             long lastBanVersion = reader.readVarint();
             long unrecordedBanVersion = hasBanRecords ? reader.readVarint() : lastBanVersion;
             long completeVersion = content.formatVersion() > 3 ? reader.readVarint() : 0;
-            ShardStages.Stored stored =
-                    content.formatVersion() > 2 ? ShardStages.Stored.decode(reader) : ShardStages.Stored.EMPTY;
+            ShardStages.Stored stored = content.formatVersion() > 2
+                    ? ShardStages.Stored.decode(reader, /* hasRules= */ content.formatVersion() > 5)
+                    : ShardStages.Stored.EMPTY;
             BackfillProgress progress =
                     content.formatVersion() > 5 ? BackfillProgress.decode(reader) : new BackfillProgress();
             stages.getChunks().linkFiles(directory, stored.files());

@@ -8,16 +8,19 @@ import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.storage.edge.EdgeStore;
+import io.stitchgraph.storage.edge.Removal;
+import io.stitchgraph.storage.edge.RemovalRule;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a shard's replicated state that bulk loads have staged: the state of each load's edges, which are in the
+ * The part of a shard's replicated state that operations have staged: the rules of removals, the state of each load's edges, which are in the
  * edge store, and the label chunks. Owned by the event loop.
  */
 public final class ShardStages {
@@ -46,16 +49,25 @@ public final class ShardStages {
     }
 
     /** What a checkpoint holds. */
-    public record Stored(Map<Long, Load> loads, Set<Long> committedStageIds, List<ChunkFile> files) {
-        public static final Stored EMPTY = new Stored(Map.of(), Set.of(), List.of());
+    public record Stored(
+            Map<Long, Load> loads, Set<Long> committedStageIds, Map<Long, Bytes> rules, List<ChunkFile> files) {
+        public static final Stored EMPTY = new Stored(Map.of(), Set.of(), Map.of(), List.of());
 
-        public static Stored decode(ByteReader reader) {
+        /** @param hasRules false for a checkpoint of a release before 0.6.0 */
+        public static Stored decode(ByteReader reader, boolean hasRules) {
             Map<Long, Load> loads = new TreeMap<>();
             for (int count = reader.readLength(); count > 0; count--) {
                 loads.put(reader.readVarint(), Load.decode(reader));
             }
+            Map<Long, Bytes> rules = new TreeMap<>();
+            for (int count = hasRules ? reader.readLength() : 0; count > 0; count--) {
+                rules.put(reader.readVarint(), Bytes.decode(reader).copy());
+            }
             return new Stored(
-                    loads, Set.copyOf(reader.readList(ByteReader::readVarint)), reader.readList(ChunkFile::decode));
+                    loads,
+                    Set.copyOf(reader.readList(ByteReader::readVarint)),
+                    rules,
+                    reader.readList(ChunkFile::decode));
         }
     }
 
@@ -63,6 +75,9 @@ public final class ShardStages {
     private final ChunkStore chunks;
     private final Map<Long, Load> loads = new TreeMap<>();
     private final Set<Long> committedStageIds = new TreeSet<>();
+
+    /** The encoded rules of removals, by the id of their stage, until that is committed or dropped. */
+    private final Map<Long, Bytes> stagedRules = new TreeMap<>();
 
     public ShardStages(EdgeStore edgeStore, ChunkStore chunks) {
         this.edgeStore = edgeStore;
@@ -108,8 +123,12 @@ public final class ShardStages {
                 .toList();
     }
 
-    public boolean isCommitted(long stageId) {
-        return committedStageIds.contains(stageId);
+    /** Returns the stages that have chunks or rules, and are not committed. */
+    public List<Long> listUncommittedStages() {
+        return Stream.concat(chunks.getStageIds().stream(), stagedRules.keySet().stream())
+                .filter(stageId -> !committedStageIds.contains(stageId))
+                .distinct()
+                .toList();
     }
 
     /** Returns the oldest of activations whose edges are not yet part of the edge store, or null. Commits are in order. */
@@ -142,18 +161,36 @@ public final class ShardStages {
             }
             case StageRequest.AppendChunks append ->
                 chunks.addChunks(append.stageId(), append.firstIndex(), append.chunks());
-            case StageRequest.CommitLoad commit -> {
-                loads.put(commit.operationId(), Load.CLOSED);
-                committedStageIds.add(commit.stageId());
-                edgeStore.commitStage(commit.operationId(), commit.version());
+            case StageRequest.AppendRules(long stageId, Bytes rules) -> {
+                if (!committedStageIds.contains(stageId)) {
+                    stagedRules.put(stageId, rules.copy());
+                }
             }
+            case StageRequest.CommitLoad commit -> commitStage(commit);
             case StageRequest.DropEdges drop -> {
                 if (canDrop(drop)) {
                     loads.put(drop.operationId(), Load.CLOSED);
                     edgeStore.dropStage(drop.operationId());
                 }
             }
-            case StageRequest.DropChunks(long stageId) -> chunks.dropStage(stageId);
+            case StageRequest.DropChunks(long stageId) -> {
+                chunks.dropStage(stageId);
+                stagedRules.remove(stageId);
+            }
+        }
+    }
+
+    private void commitStage(StageRequest.CommitLoad commit) {
+        if (!committedStageIds.add(commit.stageId())) {
+            return;
+        }
+        Bytes rules = stagedRules.remove(commit.stageId());
+        if (rules != null) {
+            edgeStore.addRemoval(
+                    new Removal(commit.version(), rules.openReader().readList(RemovalRule::decode)));
+        } else {
+            loads.put(commit.operationId(), Load.CLOSED);
+            edgeStore.commitStage(commit.operationId(), commit.version());
         }
     }
 
@@ -161,6 +198,8 @@ public final class ShardStages {
     public Consumer<Directory> captureCheckpoint(ByteWriter writer) {
         writer.writeVarint(loads.size());
         loads.forEach((id, load) -> load.encode(writer.writeVarint(id)));
+        writer.writeVarint(stagedRules.size());
+        stagedRules.forEach((stageId, rules) -> rules.encode(writer.writeVarint(stageId)));
         writer.writeList(List.copyOf(committedStageIds), (id, out) -> out.writeVarint(id));
         return chunks.captureCheckpoint(writer);
     }
@@ -170,6 +209,8 @@ public final class ShardStages {
         loads.putAll(stored.loads());
         committedStageIds.clear();
         committedStageIds.addAll(stored.committedStageIds());
+        stagedRules.clear();
+        stagedRules.putAll(stored.rules());
         chunks.restoreFiles(stored.files());
     }
 }

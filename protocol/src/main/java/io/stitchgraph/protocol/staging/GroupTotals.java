@@ -1,4 +1,4 @@
-package io.stitchgraph.protocol.load;
+package io.stitchgraph.protocol.staging;
 
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.MutableShardSet;
@@ -7,37 +7,39 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.restitch.LongArray;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
- * The totals of a group of the {@link GroupForest}, or a difference to them. {@link #addTotals} is commutative and
+ * The totals of a group of nodes that a stage makes one component, or a difference to them. {@link #addTotals} is commutative and
  * associative, so senders combine their totals in any order.
  */
-final class GroupTotals {
+public final class GroupTotals {
     private static final int SCALAR_COUNT = 6;
 
-    long size;
-    long bannedCount;
+    public long size;
+    public long bannedCount;
 
     /**
      * The label that the group keeps: its largest live one, the smallest in a tie, or else its reserved one. A live
      * component only grows, or is absorbed by one that is then larger, so a running maximum stays exact.
      */
-    long survivor = Labels.NONE;
+    public long survivor = Labels.NONE;
 
     /** The survivor's size before the load, which is 0 for a reserved label. */
-    long survivorSize;
+    public long survivorSize;
 
     /** The vertex that stores the group's totals. */
-    long root;
+    public long root;
 
     private long rootWeight;
     private final long[] shardBits;
 
-    GroupTotals(int shardCount) {
+    public GroupTotals(int shardCount) {
         shardBits = new long[Math.ceilDiv(shardCount, Long.SIZE)];
     }
 
-    void offerSurvivor(long label, long labelSize) {
+    public void offerSurvivor(long label, long labelSize) {
         boolean isBetter =
                 survivor == Labels.NONE || labelSize > survivorSize || (labelSize == survivorSize && label < survivor);
         if (label != Labels.NONE && isBetter) {
@@ -47,36 +49,44 @@ final class GroupTotals {
     }
 
     /** Makes vertex the only candidate for the root. The candidate with the highest weight wins, which must exceed 0. */
-    void setRootCandidate(long vertex, long weight) {
+    public void setRootCandidate(long vertex, long weight) {
         root = vertex;
         rootWeight = weight;
     }
 
-    void addShard(int shardId) {
+    public void addShard(int shardId) {
         shardBits[shardId / Long.SIZE] |= 1L << shardId;
     }
 
-    void addShards(ShardSet shards) {
+    public void addShards(ShardSet shards) {
         for (int shardId = shards.getNextShard(0); shardId >= 0; shardId = shards.getNextShard(shardId + 1)) {
             addShard(shardId);
         }
     }
 
-    MutableShardSet copyShards() {
-        var shards = new MutableShardSet();
+    public void forEachShard(IntConsumer action) {
         for (int index = 0; index < shardBits.length; index++) {
             for (long word = shardBits[index]; word != 0; word &= word - 1) {
-                shards.addShard(index * Long.SIZE + Long.numberOfTrailingZeros(word));
+                action.accept(index * Long.SIZE + Long.numberOfTrailingZeros(word));
             }
         }
+    }
+
+    public boolean hasShards() {
+        return Arrays.stream(shardBits).anyMatch(word -> word != 0);
+    }
+
+    public MutableShardSet copyShards() {
+        var shards = new MutableShardSet();
+        forEachShard(shards::addShard);
         return shards;
     }
 
-    Summary toSummary() {
+    public Summary toSummary() {
         return new Summary(size, bannedCount, ShardSet.copyOf(copyShards()));
     }
 
-    void addTotals(GroupTotals other) {
+    public void addTotals(GroupTotals other) {
         size += other.size;
         bannedCount += other.bannedCount;
         offerSurvivor(other.survivor, other.survivorSize);
@@ -88,7 +98,7 @@ final class GroupTotals {
         }
     }
 
-    void encode(ByteWriter writer) {
+    public void encode(ByteWriter writer) {
         writer.writeVarint(encodeZigZag(size)).writeVarint(encodeZigZag(bannedCount));
         writer.writeVarint(survivor).writeVarint(survivorSize).writeVarint(root).writeVarint(rootWeight);
         for (long word : shardBits) {
@@ -96,7 +106,7 @@ final class GroupTotals {
         }
     }
 
-    GroupTotals decodeFrom(ByteReader reader) {
+    public GroupTotals decodeFrom(ByteReader reader) {
         size = decodeZigZag(reader.readVarint());
         bannedCount = decodeZigZag(reader.readVarint());
         survivor = reader.readVarint();
@@ -110,7 +120,7 @@ final class GroupTotals {
     }
 
     /** A row that was never stored is all 0, which is the identity of {@link #addTotals}. */
-    GroupTotals loadRow(LongArray rows, int row) {
+    public GroupTotals loadRow(LongArray rows, int row) {
         int index = Math.multiplyExact(row, SCALAR_COUNT + shardBits.length);
         size = rows.get(index++);
         bannedCount = rows.get(index++);
@@ -124,7 +134,7 @@ final class GroupTotals {
         return this;
     }
 
-    void storeRow(LongArray rows, int row) {
+    public void storeRow(LongArray rows, int row) {
         int index = Math.multiplyExact(row, SCALAR_COUNT + shardBits.length);
         rows.set(index++, size);
         rows.set(index++, bannedCount);

@@ -1,4 +1,4 @@
-package io.stitchgraph.protocol.load;
+package io.stitchgraph.protocol.staging;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
@@ -11,14 +11,16 @@ import io.stitchgraph.protocol.job.Worker;
 import io.stitchgraph.protocol.restitch.ReplicaReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the summaries of live labels whose home is a worker's shard. The totals of a heavy label may be on another
  * shard, so they come through the gateway. Owned by the worker's thread.
  */
-final class LiveSummaries {
+public final class LiveSummaries {
     private static final long READ_TIMEOUT_MILLIS = 1_000;
     private static final long RETRY_NANOS = 10 * MILLISECOND;
 
@@ -29,27 +31,29 @@ final class LiveSummaries {
     private final Gateway gateway;
     private final EventLoop loop;
 
-    LiveSummaries(Worker worker, ReplicaReader replica, Gateway gateway, EventLoop loop) {
+    public LiveSummaries(Worker worker, ReplicaReader replica, Gateway gateway, EventLoop loop) {
         this.worker = worker;
         this.replica = replica;
         this.gateway = gateway;
         this.loop = loop;
     }
 
-    /** Like {@link ReplicaReader#readSummaries}, in any order. */
-    void readSummaries(
+    /** Passes the summaries in any order, and null for a label that did not exist at version. getLabel returns NONE to skip a position. */
+    public void readSummaries(
             int count,
             IntToLongFunction getLabel,
             long version,
-            ReplicaReader.ResultConsumer<Summary> consumer,
+            ReplicaReader.ResultConsumer<@Nullable Summary> consumer,
             Runnable next) {
         List<HeavyLabel> heavyLabels = new ArrayList<>();
-        replica.readSummaries(
+        replica.readLabels(
                 count,
                 getLabel,
                 version,
+                (index, label) -> Optional.ofNullable(index.findSummary(label, version)),
                 (position, stored) -> {
-                    switch (stored) {
+                    switch (stored.orElse(null)) {
+                        case null -> consumer.acceptResult(position, null);
                         case Summary summary -> consumer.acceptResult(position, summary);
                         case SummaryReference reference ->
                             heavyLabels.add(new HeavyLabel(position, getLabel.applyAsLong(position), reference));
@@ -59,7 +63,10 @@ final class LiveSummaries {
     }
 
     private void readHeavyLabels(
-            List<HeavyLabel> labels, long version, ReplicaReader.ResultConsumer<Summary> consumer, Runnable next) {
+            List<HeavyLabel> labels,
+            long version,
+            ReplicaReader.ResultConsumer<@Nullable Summary> consumer,
+            Runnable next) {
         if (labels.isEmpty()) {
             next.run();
         }

@@ -1,4 +1,4 @@
-package io.stitchgraph.protocol.load;
+package io.stitchgraph.protocol.staging;
 
 import io.stitchgraph.core.delta.ChunkWriter;
 import io.stitchgraph.protocol.api.Callback;
@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 
 /** Writes one shard's chunks of a stage, and appends them to its log. Owned by the worker's thread. */
-final class ChunkAppender {
+public final class ChunkAppender {
     private static final int SLICE_SIZE = 1024;
 
     private final Worker worker;
@@ -18,24 +18,24 @@ final class ChunkAppender {
     private final ChunkWriter writer;
     private int chunkCount;
 
-    ChunkAppender(Worker worker, StageCalls calls, long stageId) {
+    public ChunkAppender(Worker worker, StageCalls calls, long stageId) {
         this.worker = worker;
         this.calls = calls;
         this.stageId = stageId;
         writer = new ChunkWriter(worker.getBlockBytes());
     }
 
-    ChunkWriter getWriter() {
+    public ChunkWriter getWriter() {
         return writer;
     }
 
     /** Returns the number of committed chunks. */
-    int getChunkCount() {
+    public int getChunkCount() {
         return chunkCount;
     }
 
     /** Calls writeRecord for each index from startIndex to endIndex - 1, and appends as the records accumulate. */
-    void writeRecords(int startIndex, int endIndex, IntConsumer writeRecord, Runnable next) {
+    public void writeRecords(int startIndex, int endIndex, IntConsumer writeRecord, Runnable next) {
         int[] nextIndex = {startIndex};
         worker.runSlices(
                 () -> {
@@ -58,7 +58,7 @@ final class ChunkAppender {
     }
 
     /** Runs next once all records so far are committed. */
-    void appendChunks(Runnable next) {
+    public void appendChunks(Runnable next) {
         List<byte[]> chunks = writer.drainChunks();
         if (chunks.isEmpty()) {
             next.run();

@@ -1,8 +1,8 @@
-package io.stitchgraph.protocol.load;
+package io.stitchgraph.protocol.staging;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-/** Decides when a load's catch-up pauses the writes for its last round, and for how long at most. */
+/** Decides when an operation's catch-up pauses the writes for its last round, and for how long at most. */
 final class SwitchPolicy {
     /** A round this short leaves few changes for the next. */
     private static final long SHORT_ROUND_NANOS = 50 * MILLISECOND;

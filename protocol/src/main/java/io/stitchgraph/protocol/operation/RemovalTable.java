@@ -1,0 +1,81 @@
+package io.stitchgraph.protocol.operation;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The root's replicated state about removals. Immutable.
+ *
+ * @param lastVersion the version of the last removal, or 0
+ * @param pending the unfinished removals, oldest first
+ */
+public record RemovalTable(long lastVersion, List<Pending> pending) {
+    public static final RemovalTable EMPTY = new RemovalTable(0, List.of());
+
+    /** Bounds what one switch adds to each log, unless a single removal is larger. */
+    private static final int MAX_SHARED_BYTES = 256 << 10;
+
+    /** @param requestVersion the root's version when it logged the request */
+    @SuppressWarnings("ArrayRecordComponent") // No definition is compared or modified.
+    public record Pending(long operationId, long requestVersion, byte[] encodedDefinition) {
+        public static Pending decode(ByteReader reader) {
+            return new Pending(reader.readVarint(), reader.readVarint(), reader.readBytes());
+        }
+
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(operationId).writeVarint(requestVersion).writeBytes(encodedDefinition);
+        }
+
+        public RemovalDefinition decodeDefinition() {
+            return RemovalDefinition.decode(new ByteReader(encodedDefinition));
+        }
+    }
+
+    public static RemovalTable decode(ByteReader reader) {
+        return new RemovalTable(reader.readVarint(), reader.readList(Pending::decode));
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeVarint(lastVersion).writeList(pending, Pending::encode);
+    }
+
+    public RemovalTable withLastVersion(long version) {
+        return new RemovalTable(version, pending);
+    }
+
+    public RemovalTable withPending(Pending removal) {
+        return new RemovalTable(
+                lastVersion, Stream.concat(pending.stream(), Stream.of(removal)).toList());
+    }
+
+    /** Drops the definitions of the removals that have ended in operations. */
+    public RemovalTable retainUnfinished(OperationTable operations) {
+        return new RemovalTable(
+                lastVersion,
+                pending.stream()
+                        .filter(removal -> operations.getFate(removal.operationId()) == OperationTable.Fate.UNDECIDED)
+                        .toList());
+    }
+
+    /** Returns the removal with operationId and then the candidates for sharing its switch, or nothing if it is not pending. */
+    public List<Pending> selectCandidates(long operationId) {
+        List<Pending> candidates = new ArrayList<>(pending.stream()
+                .filter(removal -> removal.operationId() == operationId)
+                .toList());
+        if (candidates.isEmpty()) {
+            return candidates;
+        }
+        int byteCount = candidates.getFirst().encodedDefinition().length;
+        for (Pending removal : pending) {
+            if (removal.operationId() != operationId
+                    && byteCount + removal.encodedDefinition().length <= MAX_SHARED_BYTES) {
+                byteCount += removal.encodedDefinition().length;
+                candidates.add(removal);
+            }
+        }
+        return candidates;
+    }
+}

@@ -1,0 +1,301 @@
+package io.stitchgraph.protocol.removal;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.RemovalRequest;
+import io.stitchgraph.protocol.block.BlockChange;
+import io.stitchgraph.protocol.block.BlockList;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.coordinator.OperationJob;
+import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.gateway.upload.StageCalls;
+import io.stitchgraph.protocol.job.JobHost;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationRequest;
+import io.stitchgraph.protocol.operation.OperationResult;
+import io.stitchgraph.protocol.operation.OperationTable;
+import io.stitchgraph.protocol.operation.RemovalDefinition;
+import io.stitchgraph.protocol.operation.RemovalTable;
+import io.stitchgraph.protocol.removal.full.FullPlanner;
+import io.stitchgraph.protocol.removal.local.LocalRemoval;
+import io.stitchgraph.protocol.removal.plan.RemovalPlanner;
+import io.stitchgraph.protocol.removal.plan.RemovalSet;
+import io.stitchgraph.protocol.staging.StagingAttempt;
+import io.stitchgraph.protocol.staging.StagingAttempt.Phase;
+import io.stitchgraph.storage.edge.RemovalRule;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Coordinates one attempt of a removal, and of the waiting ones that can share its switch. docs/internals/removal.md describes the steps.
+ * Owned by the event loop.
+ */
+final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
+    private static final Phase PLANNING = new Phase("finding the parts", 0, 0.95);
+
+    /** One operation of the switch. */
+    private record Member(long operationId, long requestVersion, RemovalDefinition definition) {
+        List<byte[]> listNodes() {
+            return definition.rule() instanceof RemovalRule.Nodes(List<byte[]> keys) ? keys : List.of();
+        }
+    }
+
+    private final ServerContext context;
+    private final Gateway gateway;
+    private final JobHost jobs;
+    private final OperationRecord record;
+    private final Listener listener;
+    private final SequencedSet<Integer> suspectIds;
+    private final StagingAttempt attempt;
+
+    /** The first is this job's own operation. */
+    private final List<Member> members = new ArrayList<>();
+
+    private BlockChange blocks = BlockChange.NONE;
+    private @Nullable RemovalPlanner planner;
+    private StageCalls.@Nullable Reservation reservation;
+    private RemovalPlanner.@Nullable Round pausedRound;
+
+    /** @param suspectIds the servers that this attempt should avoid; it appends to them if it fails */
+    RemovalJob(
+            ServerContext context,
+            Gateway gateway,
+            JobHost jobs,
+            OperationRecord record,
+            Listener listener,
+            SequencedSet<Integer> suspectIds) {
+        this.context = context;
+        this.gateway = gateway;
+        this.jobs = jobs;
+        this.record = record;
+        this.listener = listener;
+        this.suspectIds = suspectIds;
+        attempt = new StagingAttempt(
+                context, gateway, record, listener, PLANNING, () -> planner == null ? 0 : planner.getProgress());
+    }
+
+    void readRemovals() {
+        attempt.callRoot(new OperationRequest.ReadRemovals(record.id()), answer -> {
+            for (RemovalTable.Pending pending : answer.readList(RemovalTable.Pending::decode)) {
+                addMember(new Member(pending.operationId(), pending.requestVersion(), pending.decodeDefinition()));
+            }
+            if (members.isEmpty()) {
+                attempt.retryLater(this::readRemovals); // A deposed leader has answered, or the operation has ended.
+            } else if (createBlocks()) {
+                attempt.readFreshVersion(this::planRemoval);
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        attempt.close();
+        if (planner != null) {
+            planner.close();
+        }
+    }
+
+    @Override
+    public void runRound(long version, Consumer<int[]> next) {
+        OperationTable operations = context.view().getOperations();
+        if (members.stream()
+                .allMatch(member -> operations.getFate(member.operationId()) == OperationTable.Fate.UNDECIDED)) {
+            requireNonNull(planner)
+                    .runRound(
+                            requireNonNull(reservation), version, List.of(), round -> next.accept(round.chunkCounts()));
+        } else {
+            listener.retry("a removal that was to share its version has been cancelled");
+        }
+    }
+
+    @Override
+    public void runPausedRound(long version, List<Long> rankedLabels, Consumer<StageRequest.AnySwitch> next) {
+        int[] pendingCount = {2};
+        Runnable finishPart = () -> {
+            if (--pendingCount[0] == 0) {
+                next.accept(createSwitch(version, requireNonNull(pausedRound)));
+            }
+        };
+        checkBans(version, finishPart);
+        requireNonNull(planner).runRound(requireNonNull(reservation), version, rankedLabels, round -> {
+            pausedRound = round;
+            finishPart.run();
+        });
+    }
+
+    private void addMember(Member member) {
+        if (members.isEmpty() || members.getFirst().definition().canShareSwitch(member.definition())) {
+            members.add(member);
+        }
+    }
+
+    /** Returns false if the blocks would exceed their limit. A removal that shares the switch then runs alone later. */
+    private boolean createBlocks() {
+        List<byte[]> keys = members.stream()
+                .filter(member -> member.definition().blocks())
+                .flatMap(member -> member.listNodes().stream())
+                .toList();
+        BlockList known = gateway.getKnownBlocks();
+        blocks = keys.isEmpty()
+                ? BlockChange.NONE
+                : known.createBlock(keys, context.platform().random());
+        String refusal = keys.isEmpty() ? null : known.findRefusal(blocks);
+        if (refusal != null && members.size() > 1) {
+            members.subList(1, members.size()).clear();
+            return createBlocks();
+        } else if (refusal != null) {
+            listener.fail(refusal);
+        }
+        return refusal == null;
+    }
+
+    private void planRemoval(long version) {
+        RemovalDefinition first = members.getFirst().definition();
+        var removals = new RemovalSet(
+                members.stream().map(member -> member.definition().rule()).toList(), first.removesIsolatedNodes());
+        if (first.isListing()) {
+            Runnable onTooLarge = () -> {
+                if (reservation == null) {
+                    startFullPlanner(version, removals);
+                } else {
+                    listener.retry("new writes have made its parts too large for a local search");
+                }
+            };
+            startPlanner(
+                    new LocalRemoval(
+                            context, gateway, removals, record.attempt().number(), onTooLarge, listener::retry),
+                    version,
+                    removals);
+        } else {
+            startFullPlanner(version, removals);
+        }
+    }
+
+    private void startFullPlanner(long version, RemovalSet removals) {
+        startPlanner(
+                new FullPlanner(context.view(), jobs, attempt, record.attempt().number(), removals, suspectIds),
+                version,
+                removals);
+    }
+
+    private void startPlanner(RemovalPlanner newPlanner, long version, RemovalSet removals) {
+        if (planner != null) {
+            planner.close();
+        }
+        planner = newPlanner;
+        if (members.getFirst().definition().isDryRun()) {
+            planner.countEdges(
+                    version,
+                    edgeCounts -> listener.complete(new OperationResult(
+                            version, Map.of(RemovalRequest.REMOVED_EDGE_COUNT, edgeCounts[0]), List.of())));
+        } else {
+            planner.planRemoval(
+                    version,
+                    labelCounts -> attempt.reserveLabels(labelCounts, reserved -> stageRules(reserved, removals)));
+        }
+    }
+
+    private void stageRules(StageCalls.Reservation reserved, RemovalSet removals) {
+        reservation = reserved;
+        var append = new StageRequest.AppendRules(
+                reserved.stageId(), Bytes.wrap(new ByteWriter().writeList(removals.rules(), RemovalRule::encode)));
+        attempt.<Boolean>callEachShard(
+                (shardId, callback) ->
+                        gateway.getStageCalls().appendRules(shardId, append, attempt::isClosed, callback),
+                () -> attempt.catchUp(this));
+    }
+
+    /** Runs next unless a listed node has a ban request from after its removal's request, up to version. */
+    private void checkBans(long version, Runnable next) {
+        Map<Integer, List<byte[]>> keysByShard = context.partitioner()
+                .groupByShard(members.stream()
+                        .flatMap(member -> member.listNodes().stream())
+                        .toList());
+        Map<ByteBuffer, Long> banVersions = new HashMap<>();
+        attempt.<Boolean>callEachShard(
+                (shardId, callback) -> readBanVersions(
+                        shardId, version, keysByShard.getOrDefault(shardId, List.of()), banVersions, callback),
+                () -> members.stream()
+                        .filter(member -> member.listNodes().stream()
+                                .anyMatch(key -> requireNonNull(banVersions.get(ByteBuffer.wrap(key)))
+                                        > member.requestVersion()))
+                        .findFirst()
+                        .ifPresentOrElse(this::failMember, next));
+    }
+
+    private void readBanVersions(
+            int shardId,
+            long version,
+            List<byte[]> keys,
+            Map<ByteBuffer, Long> banVersions,
+            Callback<Boolean> callback) {
+        if (keys.isEmpty()) {
+            callback.handleSuccess(true);
+            return;
+        }
+        var request = new GroupRequest.FindBanDecisions(version, keys, /* awaitsLog= */ true);
+        gateway.getGroupCaller().callGroup(shardId, request, attempt::isClosed, response -> {
+            if (response == null) {
+                attempt.retryLater(() -> readBanVersions(shardId, version, keys, banVersions, callback));
+                return;
+            }
+            ByteReader reader = response.payload().openReader();
+            for (byte[] key : keys) {
+                banVersions.put(
+                        ByteBuffer.wrap(key), new BanDecision(reader.readVarint(), reader.readVarint()).banVersion());
+            }
+            callback.handleSuccess(true);
+        });
+    }
+
+    /** The record of an operation must not name a key. */
+    private void failMember(Member member) {
+        String reason =
+                "one of its nodes was banned after the request; review that ban, and send the request again to remove the node with it";
+        if (member.operationId() == record.id()) {
+            listener.fail(reason);
+        } else {
+            gateway.getStageCalls().resumeReports(requireNonNull(reservation).stageId());
+            attempt.callRoot(
+                    new OperationChange.Fail(member.operationId(), reason),
+                    _ -> listener.retry("a removal that was to share its version has failed"));
+        }
+    }
+
+    private StageRequest.SwitchRemoval createSwitch(long version, RemovalPlanner.Round round) {
+        IntFunction<Map<String, Long>> createCounts = index -> Map.of(
+                RemovalRequest.REMOVED_EDGE_COUNT,
+                round.edgeCounts()[index],
+                RemovalRequest.REMOVED_NODE_COUNT,
+                -round.changes().nodeCountChange());
+        return new StageRequest.SwitchRemoval(
+                new StageRequest.Switch(
+                        requireNonNull(reservation).stageId(),
+                        version,
+                        round.chunkCounts(),
+                        round.changes(),
+                        createCounts.apply(0)),
+                IntStream.range(1, members.size())
+                        .mapToObj(index -> new StageRequest.SwitchRemoval.SharingResult(
+                                members.get(index).operationId(),
+                                new OperationResult(version + 1, createCounts.apply(index), List.of())))
+                        .toList(),
+                blocks);
+    }
+}

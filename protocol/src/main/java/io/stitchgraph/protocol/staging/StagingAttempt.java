@@ -1,0 +1,274 @@
+package io.stitchgraph.protocol.staging;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.core.merge.StitcherSwitch;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.coordinator.OperationJob;
+import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.gateway.upload.StageCalls;
+import io.stitchgraph.protocol.job.model.JobFailure;
+import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationRequest;
+import io.stitchgraph.replication.Replica;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the coordinators of a bulk load and of a removal share: it reserves labels, repeats the rounds that catch up with the writes,
+ * pauses those for the last round, and switches. Nothing is visible before the switch, and the root refuses a switch whose version or
+ * attempt is outdated, so any fault only needs another attempt. Owned by the event loop.
+ */
+public final class StagingAttempt {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StagingAttempt.class);
+    private static final long PROGRESS_PERIOD_NANOS = 250 * MILLISECOND;
+    private static final long READ_TIMEOUT_MILLIS = 5_000;
+    private static final long RETRY_NANOS = 100 * MILLISECOND;
+
+    /** A replica applies this many chunks in a few milliseconds, so the switch need not wait for them. */
+    private static final int MAX_UNAWAITED_CHUNK_COUNT = 16;
+
+    /** Leaves room for the other fields of the switch, which has a chunk count for each shard. */
+    private static final int MAX_SWITCH_BYTES = Replica.MAX_ENTRY_BYTES - (1 << 20);
+
+    /** A part of an attempt, with the shares of its time at which it begins and ends. */
+    public record Phase(String description, double startFraction, double endFraction) {
+        static final Phase CATCHING_UP = new Phase("catching up with writes", 0.95, 0.95);
+        static final Phase SWITCHING = new Phase("switching", 0.99, 0.99);
+    }
+
+    /** The part that differs between operations. */
+    public interface Rounds {
+        /** Makes the stage exact for version, and passes each shard's number of chunks. */
+        void runRound(long version, Consumer<int[]> next);
+
+        /** Like {@link #runRound}, and passes the switch. It may end the attempt instead. */
+        void runPausedRound(long version, List<Long> rankedLabels, Consumer<StageRequest.AnySwitch> next);
+    }
+
+    private final ServerContext context;
+    private final Gateway gateway;
+    private final StageCalls calls;
+    private final OperationRecord record;
+    private final OperationJob.Listener listener;
+    private final DoubleSupplier phaseProgress;
+    private final CoalescingTask progressTask;
+    private final SwitchPolicy policy = new SwitchPolicy();
+    private final int[] awaitedChunkCounts;
+    private Phase phase;
+    private long phaseStartNanos;
+    private long stageId;
+    private boolean isClosed;
+
+    /** phaseProgress returns a fraction from 0 to 1. */
+    public StagingAttempt(
+            ServerContext context,
+            Gateway gateway,
+            OperationRecord record,
+            OperationJob.Listener listener,
+            Phase firstPhase,
+            DoubleSupplier phaseProgress) {
+        this.context = context;
+        this.gateway = gateway;
+        this.record = record;
+        this.listener = listener;
+        this.phaseProgress = phaseProgress;
+        calls = gateway.getStageCalls();
+        awaitedChunkCounts = new int[context.settings().shardCount()];
+        phase = firstPhase;
+        phaseStartNanos = context.getNanoTime();
+        progressTask = new CoalescingTask(context, this::reportProgress);
+        progressTask.runSoon();
+    }
+
+    public static boolean fitsLogEntry(StitcherSwitch changes) {
+        var writer = new ByteWriter();
+        changes.encode(writer);
+        return writer.getLength() <= MAX_SWITCH_BYTES;
+    }
+
+    public void close() {
+        isClosed = true;
+        progressTask.close();
+        if (phase.equals(Phase.SWITCHING)) {
+            calls.resumeReports(stageId);
+        }
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    public void enterPhase(Phase newPhase) {
+        if (!newPhase.equals(phase)) {
+            long nowNanos = context.getNanoTime();
+            LOGGER.info(
+                    "{} {} took {} ms for {}",
+                    record.getKind(),
+                    record.formatPublicId(),
+                    (nowNanos - phaseStartNanos) / MILLISECOND,
+                    phase.description());
+            phaseStartNanos = nowNanos;
+            phase = newPhase;
+            listener.reportProgress(phase.description(), phase.startFraction());
+        }
+    }
+
+    /** Ends the attempt or the operation. The next attempts avoid suspectIds. */
+    public void handleFailure(JobFailure failure, SequencedSet<Integer> suspectIds) {
+        if (failure.cause() == JobFailure.Cause.UNAVAILABLE) {
+            suspectIds.addLast(failure.serverId());
+            listener.retry(failure.message());
+        } else {
+            listener.fail(failure.message());
+        }
+    }
+
+    public void readFreshVersion(LongConsumer next) {
+        gateway.readComponents(
+                List.of(),
+                ReadMode.FRESH,
+                READ_TIMEOUT_MILLIS,
+                Callback.create(
+                        ignoreIfClosed(
+                                components -> next.accept(components.stamp().version())),
+                        (_, _) -> retryLater(() -> readFreshVersion(next))));
+    }
+
+    /** Repeats request until the root answers. */
+    public void callRoot(OperationRequest request, Consumer<ByteReader> next) {
+        gateway.getOperations().callRoot(request, answer -> {
+            if (answer == null) {
+                retryLater(() -> callRoot(request, next));
+            } else if (!isClosed) {
+                next.accept(answer);
+            }
+        });
+    }
+
+    public void reserveLabels(int[] labelCounts, Consumer<StageCalls.Reservation> next) {
+        calls.reserveLabels(
+                record, record.attempt().number(), labelCounts, this::isClosed, createCallback(reservation -> {
+                    stageId = reservation.stageId();
+                    next.accept(reservation);
+                }));
+    }
+
+    public void awaitChunks(int[] chunkCounts, Runnable next) {
+        this.<Integer>callEachShard(
+                (shardId, callback) -> {
+                    int chunkCount = chunkCounts[shardId];
+                    if (chunkCount - awaitedChunkCounts[shardId] > MAX_UNAWAITED_CHUNK_COUNT) {
+                        awaitedChunkCounts[shardId] = chunkCount;
+                        calls.awaitChunks(stageId, shardId, chunkCount, this::isClosed, callback);
+                    } else {
+                        callback.handleSuccess(chunkCount);
+                    }
+                },
+                next);
+    }
+
+    /** Runs rounds until the switch. A round's duration includes the wait for its chunks, because the next round has the changes of both. */
+    public void catchUp(Rounds rounds) {
+        enterPhase(Phase.CATCHING_UP);
+        long startNanos = context.getNanoTime();
+        Runnable continueRounds = () -> {
+            if (policy.recordRound(context.getNanoTime() - startNanos)) {
+                runPausedRound(rounds);
+            } else {
+                catchUp(rounds);
+            }
+        };
+        calls.pauseReports(
+                stageId,
+                0,
+                this::isClosed,
+                createCallback(current ->
+                        rounds.runRound(current.version(), chunkCounts -> awaitChunks(chunkCounts, continueRounds))));
+    }
+
+    public <T> void callEachShard(BiConsumer<Integer, Callback<T>> call, Runnable next) {
+        int[] remainingCount = {awaitedChunkCounts.length};
+        IntStream.range(0, awaitedChunkCounts.length)
+                .forEach(shardId -> call.accept(shardId, createCallback(_ -> {
+                    if (--remainingCount[0] == 0) {
+                        next.run();
+                    }
+                })));
+    }
+
+    /** {@link StageCalls} retries by itself, so a failure means that this attempt cannot go on. */
+    public <T> Callback<T> createCallback(Consumer<T> onSuccess) {
+        return Callback.create(ignoreIfClosed(onSuccess), (_, message) -> listener.retry(message));
+    }
+
+    public void retryLater(Runnable task) {
+        runLater(RETRY_NANOS, task);
+    }
+
+    private void runPausedRound(Rounds rounds) {
+        enterPhase(Phase.SWITCHING);
+        calls.pauseReports(
+                stageId,
+                policy.startPause(),
+                this::isClosed,
+                createCallback(pause -> rounds.runPausedRound(
+                        pause.version(),
+                        Arrays.stream(pause.rankedLabels()).boxed().toList(),
+                        request -> switchLabels(request, rounds))));
+    }
+
+    private void switchLabels(StageRequest.AnySwitch request, Rounds rounds) {
+        if (!fitsLogEntry(request.labels().changes())) {
+            listener.fail(
+                    "the operation changes too many components of heavyThreshold=%d nodes or more for one version; split it into several"
+                            .formatted(context.settings().heavyThreshold()));
+            return;
+        }
+        calls.switchLabels(request, this::isClosed, createCallback(newVersion -> {
+            enterPhase(Phase.CATCHING_UP);
+            if (newVersion.isEmpty()) {
+                context.addCount(Counter.ABORTED_SWITCHES, 1);
+                runLater(policy.recordAbort(), () -> catchUp(rounds));
+            }
+        }));
+    }
+
+    private void reportProgress() {
+        listener.reportProgress(
+                phase.description(),
+                phase.startFraction() + phaseProgress.getAsDouble() * (phase.endFraction() - phase.startFraction()));
+        progressTask.runWithin(PROGRESS_PERIOD_NANOS);
+    }
+
+    private <T> Consumer<T> ignoreIfClosed(Consumer<T> action) {
+        return value -> {
+            if (!isClosed) {
+                action.accept(value);
+            }
+        };
+    }
+
+    private void runLater(long delayNanos, Runnable task) {
+        context.platform().loop().schedule(delayNanos, () -> {
+            if (!isClosed) {
+                task.run();
+            }
+        });
+    }
+}
