@@ -48,6 +48,7 @@ final class OperationWorkload {
     private final Map<String, Long> counters = new TreeMap<>();
     private @Nullable GraphTotals lastTotals;
     private int operationCount;
+    private boolean mayBeBlocked;
     private boolean isStopped;
 
     OperationWorkload(
@@ -82,6 +83,11 @@ final class OperationWorkload {
             }
         }
         caller.runLater(Draws.drawMillis(random, 100, 3_000), this::startOperations);
+    }
+
+    /** Lets a load fail because one of its nodes is blocked during its upload. */
+    void expectBlocks() {
+        mayBeBlocked = true;
     }
 
     /** Starts no more operations. */
@@ -224,6 +230,7 @@ final class OperationWorkload {
         checkThat(
                 isDone
                         || (isCancelled && record.error().contains("cancelled"))
+                        || (mayBeBlocked && record.error().contains("was blocked during its upload"))
                         || (mayLackCapacity && record.error().contains("disk")),
                 "a fault may only delay an operation: %s",
                 record);

@@ -22,7 +22,7 @@ final class Simulation {
     private static final double UNEVEN_RESTORE_PROBABILITY = 0.2;
 
     private static final double OPERATIONS_PROBABILITY = 0.5;
-    private static final double REMOVALS_PROBABILITY = 0;
+    private static final double REMOVALS_PROBABILITY = 0.6;
     private static final double TARGETED_FAULTS_PROBABILITY = 0.5;
     private static final double LEGACY_RUNS_PROBABILITY = 0.25;
 

@@ -41,7 +41,7 @@ public record OperationTable(
      */
     static final int FORMAT_VERSION = 4;
 
-    /** @param version 0 if a release before 0.6.0 dropped the record */
+    /** A load that has left the table. Its version is 0 if a release before 0.6.0 dropped its record. */
     public record ForgottenLoad(long id, int tag, long version) {
         static ForgottenLoad decode(ByteReader reader, int formatVersion) {
             return formatVersion < 4

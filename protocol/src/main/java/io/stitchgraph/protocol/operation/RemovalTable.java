@@ -18,7 +18,7 @@ public record RemovalTable(long lastVersion, List<Pending> pending) {
     /** Bounds what one switch adds to each log, unless a single removal is larger. */
     private static final int MAX_SHARED_BYTES = 256 << 10;
 
-    /** @param requestVersion the root's version when it logged the request */
+    /** An unfinished removal. requestVersion is the root's version when it logged the request. */
     @SuppressWarnings("ArrayRecordComponent") // No definition is compared or modified.
     public record Pending(long operationId, long requestVersion, byte[] encodedDefinition) {
         public static Pending decode(ByteReader reader) {

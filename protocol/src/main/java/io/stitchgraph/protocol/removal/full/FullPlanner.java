@@ -30,7 +30,7 @@ public final class FullPlanner implements RemovalPlanner {
     private final int attemptNumber;
     private int[] labelCounts = {};
 
-    /** @param suspectIds the servers that this attempt should avoid; it appends to them if it fails */
+    /** Starts the workers. It avoids the servers in suspectIds, and appends to those if it fails. */
     public FullPlanner(
             ClusterView view,
             JobHost jobs,

@@ -53,7 +53,7 @@ public final class ShardStages {
             Map<Long, Load> loads, Set<Long> committedStageIds, Map<Long, Bytes> rules, List<ChunkFile> files) {
         public static final Stored EMPTY = new Stored(Map.of(), Set.of(), Map.of(), List.of());
 
-        /** @param hasRules false for a checkpoint of a release before 0.6.0 */
+        /** hasRules is false for a checkpoint of a release before 0.6.0 */
         public static Stored decode(ByteReader reader, boolean hasRules) {
             Map<Long, Load> loads = new TreeMap<>();
             for (int count = reader.readLength(); count > 0; count--) {
