@@ -8,8 +8,14 @@ import java.util.List;
  * @param edges every edge that was sent. The client finishes a part only after all its batches were acknowledged.
  * @param priorObservedVersion the highest version in any answer before the request that finished the last part
  * @param version the version that the operation reported; ignored unless state is DONE
+ * @param startVersion a version from before its upload, which skips the nodes that are blocked at that time
  */
-public record BulkLoad(List<Edge> edges, State state, long priorObservedVersion, long version) {
+public record BulkLoad(List<Edge> edges, State state, long priorObservedVersion, long version, long startVersion) {
+    /** Creates a load during which no block changes. */
+    public BulkLoad(List<Edge> edges, State state, long priorObservedVersion, long version) {
+        this(edges, state, priorObservedVersion, version, version);
+    }
+
     public enum State {
         DONE,
 

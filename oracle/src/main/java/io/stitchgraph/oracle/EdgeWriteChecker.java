@@ -96,7 +96,8 @@ final class EdgeWriteChecker {
         };
         boolean isDone = load.state() == BulkLoad.State.DONE;
         for (long version : versions) {
-            Optional<Edge> absentEdge = findAbsentEdge(load.edges(), version);
+            Optional<Edge> absentEdge =
+                    findAbsentEdge(load.edges(), isDone ? Math.min(load.startVersion(), version) : version, version);
             if (absentEdge.isPresent() && isDone) {
                 findings.addViolation(
                         Rule.DURABILITY,
@@ -111,9 +112,14 @@ final class EdgeWriteChecker {
     }
 
     private Optional<Edge> findAbsentEdge(List<Edge> edges, long version) {
+        return findAbsentEdge(edges, version, version);
+    }
+
+    /** Excuses an edge that was blocked at any version from startVersion on. */
+    private Optional<Edge> findAbsentEdge(List<Edge> edges, long startVersion, long version) {
         return edges.stream()
                 .filter(edge -> !history.getExport(version).containsEdge(edge, version)
-                        && !history.isBlocked(edge, version, version))
+                        && !history.isBlocked(edge, startVersion, version))
                 .findFirst();
     }
 

@@ -27,6 +27,7 @@ final class BulkLoader {
     private final List<TextEdge> edges;
     private final int partCount;
     private final int batchSize;
+    private final long startVersion;
     private @Nullable OperationStatus status;
     private int finishingPartCount;
     private long lastFinishNanos = Long.MAX_VALUE;
@@ -47,6 +48,7 @@ final class BulkLoader {
         this.edges = edges;
         this.partCount = partCount;
         this.batchSize = batchSize;
+        startVersion = client.getObservedVersion();
         client.addLoad(this::createRecord);
     }
 
@@ -182,6 +184,7 @@ final class BulkLoader {
                 edges.stream().map(HistoryChecker::convertEdge).toList(),
                 state,
                 client.getVersions().getObservedVersion(lastFinishNanos),
-                isDone ? getVersion() : 0);
+                isDone ? getVersion() : 0,
+                startVersion);
     }
 }

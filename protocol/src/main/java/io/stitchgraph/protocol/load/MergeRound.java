@@ -1,7 +1,5 @@
 package io.stitchgraph.protocol.load;
 
-import static java.util.Objects.requireNonNull;
-
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -158,7 +156,7 @@ final class MergeRound {
                 touchedRows.getCount(),
                 index -> forest.isLiveLabel(getTouchedRow(index)) ? table.getVertex(getTouchedRow(index)) : Labels.NONE,
                 version,
-                (index, summary) -> forest.updateSummary(getTouchedRow(index), requireNonNull(summary)),
+                (index, summary) -> forest.updateSummary(getTouchedRow(index), summary.orElseThrow()),
                 next);
     }
 

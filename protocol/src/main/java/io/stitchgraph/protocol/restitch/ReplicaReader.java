@@ -46,7 +46,7 @@ public final class ReplicaReader {
     }
 
     /** Receives the result for one position of the input. */
-    public interface ResultConsumer<T extends @Nullable Object> {
+    public interface ResultConsumer<T> {
         void acceptResult(int position, T result);
     }
 

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the summaries of live labels whose home is a worker's shard. The totals of a heavy label may be on another
@@ -38,12 +37,12 @@ public final class LiveSummaries {
         this.loop = loop;
     }
 
-    /** Passes the summaries in any order, and null for a label that did not exist at version. getLabel returns NONE to skip a position. */
+    /** Passes the summaries in any order, and none for a label that did not exist at version. getLabel returns NONE to skip a position. */
     public void readSummaries(
             int count,
             IntToLongFunction getLabel,
             long version,
-            ReplicaReader.ResultConsumer<@Nullable Summary> consumer,
+            ReplicaReader.ResultConsumer<Optional<Summary>> consumer,
             Runnable next) {
         List<HeavyLabel> heavyLabels = new ArrayList<>();
         replica.readLabels(
@@ -53,8 +52,8 @@ public final class LiveSummaries {
                 (index, label) -> Optional.ofNullable(index.findSummary(label, version)),
                 (position, stored) -> {
                     switch (stored.orElse(null)) {
-                        case null -> consumer.acceptResult(position, null);
-                        case Summary summary -> consumer.acceptResult(position, summary);
+                        case null -> consumer.acceptResult(position, Optional.empty());
+                        case Summary summary -> consumer.acceptResult(position, Optional.of(summary));
                         case SummaryReference reference ->
                             heavyLabels.add(new HeavyLabel(position, getLabel.applyAsLong(position), reference));
                     }
@@ -65,7 +64,7 @@ public final class LiveSummaries {
     private void readHeavyLabels(
             List<HeavyLabel> labels,
             long version,
-            ReplicaReader.ResultConsumer<@Nullable Summary> consumer,
+            ReplicaReader.ResultConsumer<Optional<Summary>> consumer,
             Runnable next) {
         if (labels.isEmpty()) {
             next.run();
@@ -75,10 +74,10 @@ public final class LiveSummaries {
             worker.<Summary>callOnLoop(onDone -> readTotals(heavy.label(), version, onDone), totals -> {
                 consumer.acceptResult(
                         heavy.position(),
-                        new Summary(
+                        Optional.of(new Summary(
                                 totals.size(),
                                 totals.bannedCount(),
-                                heavy.reference().shards()));
+                                heavy.reference().shards())));
                 if (--remainingCount[0] == 0) {
                     next.run();
                 }

@@ -195,7 +195,8 @@ final class CatchUpRound implements EdgeExchange.Receiver {
                 absorbedLabels.getRowCount(),
                 absorbedLabels::getVertex,
                 oldVersion,
-                (row, summary) -> absorbedLabels.setTotals(row, LabelGroups.toTotals(absorbedLabels, summary)),
+                (row, summary) ->
+                        absorbedLabels.setTotals(row, LabelGroups.toTotals(absorbedLabels, summary.orElse(null))),
                 () -> replica.readLabels(
                         absorbedLabels.getRowCount(),
                         absorbedLabels::getVertex,

@@ -154,7 +154,7 @@ final class LabelGroups {
                 oldVersion,
                 (labelRow, summary) -> {
                     long label = labels.getKey(labelRow);
-                    GroupTotals oldSummary = toTotals(vertices, summary);
+                    GroupTotals oldSummary = toTotals(vertices, summary.orElse(null));
                     addLabel(label, labelRow, oldSummary, getOldTotals(label, oldSummary));
                 },
                 () -> worker.runExchange(new UnitLookup(), sumGroups));
