@@ -11,6 +11,8 @@ public final class FieldShapes {
     private static final int MAX_BOOLEAN_LENGTH = 5;
     private static final Set<String> DATA_TYPES = Set.of(
             "string int long float double boolean date datetime label type ignore id start_id end_id".split(" ", -1));
+    private static final int MAX_DATA_TYPE_LENGTH =
+            DATA_TYPES.stream().mapToInt(String::length).max().orElseThrow();
     private static final Pattern DATE_OR_FRACTION = Pattern.compile(
             "([0-9]{4}[-/][0-9]{2}[-/][0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4})([T ].*)?|[-+$€£]?[0-9]+[.,][0-9]+");
     private static final Pattern SPACED_TYPE = Pattern.compile("(?i)[^:]*(addr|street|name|phone|iban)[^:]*:");
@@ -50,13 +52,21 @@ public final class FieldShapes {
     }
 
     public static boolean hasDigit(String cell) {
-        return countDigits(cell) > 0;
+        for (int index = 0; index < cell.length(); index++) {
+            if (isDigit(cell.charAt(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static boolean isInteger(String cell) {
-        return !cell.isEmpty()
-                && countDigits(cell) == cell.length() - (cell.startsWith("-") ? 1 : 0)
-                && !cell.equals("-");
+        int start = cell.startsWith("-") ? 1 : 0;
+        int end = start;
+        while (end < cell.length() && isDigit(cell.charAt(end))) {
+            end++;
+        }
+        return end > start && end == cell.length();
     }
 
     /** Returns true for type:id, but neither for a URL nor for a column name with a data type, such as "weight:int". */
@@ -71,6 +81,7 @@ public final class FieldShapes {
         }
         int end = cell.indexOf('(', idStart);
         return isDigit(cell.charAt(idStart))
+                || (end < 0 ? cell.length() : end) - idStart > MAX_DATA_TYPE_LENGTH
                 || !DATA_TYPES.contains(
                         cell.substring(idStart, end < 0 ? cell.length() : end).toLowerCase(Locale.ROOT));
     }

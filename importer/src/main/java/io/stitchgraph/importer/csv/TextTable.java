@@ -1,5 +1,6 @@
 package io.stitchgraph.importer.csv;
 
+import io.stitchgraph.client.Edge;
 import io.stitchgraph.importer.column.ColumnMapping;
 import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.column.FieldShapes;
@@ -27,12 +28,18 @@ public final class TextTable implements Table {
     private final TableSample sample;
     private final int fieldCount;
     private final boolean isHeaderInferred;
+    private final boolean canReadAhead;
 
     /** 0 if there is no header, or if it is in another file. */
     private final long headerLineNumber;
 
-    /** headerFile is an earlier input that consists of the header for this one, or null. */
-    public TextTable(InputText text, InputOptions options, @Nullable TextTable headerFile) throws IOException {
+    /**
+     * @param headerFile an earlier input that consists of the header for this one, or null
+     * @param canReadAhead whether other threads may read the rows ahead, which requires that text never waits for a writer
+     */
+    public TextTable(InputText text, InputOptions options, @Nullable TextTable headerFile, boolean canReadAhead)
+            throws IOException {
+        this.canReadAhead = canReadAhead;
         this.text = text;
         this.options = options;
         this.dialect = headerFile == null
@@ -123,11 +130,50 @@ public final class TextTable implements Table {
 
     @Override
     public void readRows(RowMapper mapper) throws IOException {
-        var rules = new TextRowRules(sample, mapper.getMapping(), dialect.delimiter(), fieldCount, options);
-        var laterHeaders = new LaterHeaders(sample, mapper.getMapping(), options);
-        var truncation = new TruncationRule(mapper.getMapping(), fieldCount, options);
-        var reader = new RowReader(text.reader(), dialect.delimiter(), text.lineOffset(), options);
-        for (TextRow textRow = reader.readRow(); textRow != null; textRow = reader.readRow()) {
+        new RowPass(mapper).readRows();
+    }
+
+    /** A row with its edge, if the rules without state have accepted it on another thread. */
+    private record ScreenedRow(TextRow textRow, @Nullable Edge validEdge) {}
+
+    /** Every message comes from the calling thread, in the order of the rows, whether or not they were screened. */
+    private final class RowPass {
+        private final RowMapper mapper;
+        private final TextRowRules rules;
+        private final LaterHeaders laterHeaders;
+        private final TruncationRule truncation;
+        private final RowReader reader;
+
+        RowPass(RowMapper mapper) {
+            this.mapper = mapper;
+            rules = new TextRowRules(sample, mapper.getMapping(), dialect.delimiter(), fieldCount, options);
+            laterHeaders = new LaterHeaders(sample, mapper.getMapping(), options);
+            truncation = new TruncationRule(mapper.getMapping(), fieldCount, options);
+            reader = new RowReader(text.reader(), dialect.delimiter(), text.lineOffset(), options);
+        }
+
+        void readRows() throws IOException {
+            TextRow textRow = canReadAhead
+                    ? new RowPrefetcher<>(reader, text.reader()::isLastLineUnterminated, this::screenRow)
+                            .consumeRows(row -> acceptRow(row.textRow(), row.validEdge(), /* mayBeLast= */ false))
+                    : reader.readRow();
+            for (; textRow != null; textRow = reader.readRow()) {
+                acceptRow(textRow, null, text.reader().isLastLineUnterminated());
+            }
+            laterHeaders.checkWordRows();
+        }
+
+        /** Thread-safe. */
+        private ScreenedRow screenRow(TextRow textRow) {
+            try {
+                return new ScreenedRow(
+                        textRow, rules.findError(textRow) == null ? mapper.findValidEdge(textRow.row()) : null);
+            } catch (InputException _) {
+                return new ScreenedRow(textRow, null);
+            }
+        }
+
+        private void acceptRow(TextRow textRow, @Nullable Edge validEdge, boolean mayBeLast) throws IOException {
             Row row = textRow.row();
             if (textRow.isMarked()) {
                 checkComment(row, mapper.getMapping());
@@ -135,21 +181,20 @@ public final class TextTable implements Table {
             if (row.lineNumber() <= headerLineNumber
                     || isSkippedComment(textRow)
                     || laterHeaders.isRepeatedHeader(textRow)) {
-                continue;
+                return;
             }
-            String error = rules.findError(textRow);
-            if (error == null && text.reader().isLastLineUnterminated() && reader.isAtEnd()) {
+            String error = validEdge == null ? rules.findError(textRow) : null;
+            if (error == null && mayBeLast && reader.isAtEnd()) {
                 error = truncation.findError(textRow, text.reader().isCutAtBlockBoundary());
             }
             if (error == null) {
                 checkInferredHeader(row, mapper.getMapping());
                 truncation.addRow(row);
-                mapper.acceptRow(row);
+                mapper.acceptRow(row, validEdge);
             } else {
                 mapper.rejectRow(row, error);
             }
         }
-        laterHeaders.checkWordRows();
     }
 
     /** If a key is a word anywhere in the file, the words of the first row may be keys too. */

@@ -51,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  * unambiguous. The first pass does only that, the second checks every row, and the third passes the edges on.
  */
 public final class InputReader implements Unpacker.Visitor {
+    /** A smaller file is not worth further threads. A pipe has the size 0. */
+    private static final long MIN_READ_AHEAD_BYTES = 1 << 20;
+
     /** Checked inputs, whose sources can be read in any order. headerFiles has the one that precedes each source. */
     public record Plan(
             InputFiles files, InputOptions options, List<@Nullable HeaderFile> headerFiles, IdSpaces idSpaces) {
@@ -116,6 +119,7 @@ public final class InputReader implements Unpacker.Visitor {
 
         private void visitSource(int index, InputReader reader, AtomicLong readBytes) throws IOException {
             reader.headerFile = headerFiles.get(index);
+            reader.canReadAhead = files.getSize(index) >= MIN_READ_AHEAD_BYTES;
             files.visitSource(index, reader, readBytes);
         }
     }
@@ -135,6 +139,7 @@ public final class InputReader implements Unpacker.Visitor {
     private List<Integer> lastKeyIndexes = List.of();
     private boolean hasReadContent;
     private boolean isStream;
+    private boolean canReadAhead;
 
     private InputReader(InputOptions options, @Nullable RecordSink sink, IdSpaces idSpaces) {
         this.options = options;
@@ -211,7 +216,7 @@ public final class InputReader implements Unpacker.Visitor {
 
     private void readTextTable(String name, InputText text, boolean isPart) throws IOException {
         HeaderFile applicable = headerFile == null ? null : headerFile.findForInput(name);
-        TextTable table = new TextTable(text, options, applicable == null ? null : applicable.table());
+        TextTable table = new TextTable(text, options, applicable == null ? null : applicable.table(), canReadAhead);
         TableSample sample = table.getSample();
         if (table.hasOnlyHeader()
                 && (PartNames.isHeader(name)

@@ -107,8 +107,7 @@ public final class RecordSink {
     void acceptCheckedKeys(long lineNumber, String source, String target, @Nullable String rawType) throws IOException {
         String type = Objects.requireNonNullElse(rawType, Edge.DEFAULT_TYPE);
         if (checkType(lineNumber, type)) {
-            edgeConsumer.acceptEdge(new Edge(source, target, type));
-            edgeCount++;
+            acceptValidEdge(new Edge(source, target, type));
         }
     }
 
@@ -127,9 +126,26 @@ public final class RecordSink {
                 && checkSpelling(lineNumber, source)
                 && checkSpelling(lineNumber, target)
                 && checkType(lineNumber, type)) {
-            edgeConsumer.acceptEdge(new Edge(source, target, type));
-            edgeCount++;
+            acceptValidEdge(new Edge(source, target, type));
         }
+    }
+
+    /** Returns the edge only if {@link #acceptEdge} would pass it on, and reports nothing. Thread-safe. */
+    @Nullable
+    Edge findValidEdge(String source, String target, @Nullable String rawType) {
+        String type = Objects.requireNonNullElse(rawType, Edge.DEFAULT_TYPE);
+        return isValidKey(source) && isValidKey(target) && KeyValidator.findTypeError(type) == null
+                ? new Edge(source, target, type)
+                : null;
+    }
+
+    void acceptValidEdge(Edge edge) throws IOException {
+        edgeConsumer.acceptEdge(edge);
+        edgeCount++;
+    }
+
+    private boolean isValidKey(String key) {
+        return validator.findKeyError(key) == null && KeySpelling.findError(key, options) == null;
     }
 
     public void acceptBanChange(long lineNumber, BanChange change) throws IOException {

@@ -1,6 +1,7 @@
 package io.stitchgraph.importer.record;
 
 import io.stitchgraph.client.BanChange;
+import io.stitchgraph.client.Edge;
 import io.stitchgraph.importer.column.ColumnMapping;
 import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.column.ColumnRules;
@@ -44,10 +45,24 @@ public final class RowMapper {
         return mapping.usesColumn(index) || idCheck.readsColumn(index) || columnRules.readsEveryColumn();
     }
 
+    /** Returns the one edge of row if the rules for keys and types accept it, and otherwise null. Thread-safe. */
+    public @Nullable Edge findValidEdge(Row row) {
+        return mapping.isBanList() || options.skipsMissingCells()
+                ? null
+                : sink.findValidEdge(getKey(row, keys[0]), getKey(row, keys[1]), getType(row, keys[1]));
+    }
+
     public void acceptRow(Row row) throws IOException {
+        acceptRow(row, null);
+    }
+
+    /** validEdge is null, or the result of {@link #findValidEdge}. */
+    public void acceptRow(Row row, @Nullable Edge validEdge) throws IOException {
         idCheck.checkRow(row);
         columnRules.addRow(row);
-        if (mapping.isBanList()) {
+        if (validEdge != null) {
+            sink.acceptValidEdge(validEdge);
+        } else if (mapping.isBanList()) {
             acceptBanChange(row);
         } else if (options.skipsMissingCells()) {
             acceptPresentCells(row);
