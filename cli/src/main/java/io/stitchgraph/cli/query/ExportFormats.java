@@ -13,18 +13,26 @@ import io.stitchgraph.client.ExportIterator;
 import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.client.ExportReader;
 import io.stitchgraph.client.NodeComponent;
+import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.client.VersionedEdge;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 
 /** Writes an export as JSON Lines, CSV or Parquet. */
 final class ExportFormats {
-    private static final int RECORDS_PER_FLUSH = 10_000;
+    private static final int RECORDS_PER_BATCH = 4096;
 
     /** In its own class, so that only a Parquet export loads the library. */
     private static final class ParquetSchema {
@@ -110,18 +118,41 @@ final class ExportFormats {
     private static void writeRecords(
             ExportIterator<?> reader, JsonGenerator generator, Flushable errorCheck, UnaryOperator<String> formatKey)
             throws IOException {
-        for (long count = 1; reader.hasNext(); count++) {
-            Object record = reader.next();
-            generator.writeStartObject();
-            writeRecordFields(generator, record, formatKey);
-            generator.writeEndObject();
-            if (!(generator instanceof CsvGenerator)) {
-                generator.writeRaw('\n');
-            }
-            if (count % RECORDS_PER_FLUSH == 0) {
+        // Another thread parses the next batch meanwhile, which takes as long as writing one.
+        try (ExecutorService parser = Executors.newSingleThreadExecutor()) {
+            Supplier<CompletableFuture<List<Object>>> requestBatch =
+                    () -> CompletableFuture.supplyAsync(() -> readBatch(reader), parser);
+            for (List<Object> batch = requestBatch.get().join(); !batch.isEmpty(); ) {
+                CompletableFuture<List<Object>> nextBatch = requestBatch.get();
+                for (Object record : batch) {
+                    generator.writeStartObject();
+                    writeRecordFields(generator, record, formatKey);
+                    generator.writeEndObject();
+                    if (!(generator instanceof CsvGenerator)) {
+                        generator.writeRaw('\n');
+                    }
+                }
                 errorCheck.flush();
+                batch = nextBatch.join();
+            }
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    /** Returns no record only at the end. The reader keeps a failure, so it is thrown after the records that precede it. */
+    private static List<Object> readBatch(ExportIterator<?> reader) {
+        List<Object> batch = new ArrayList<>();
+        try {
+            while (batch.size() < RECORDS_PER_BATCH && reader.hasNext()) {
+                batch.add(reader.next());
+            }
+        } catch (StitchgraphException failure) {
+            if (batch.isEmpty()) {
+                throw failure;
             }
         }
+        return batch;
     }
 
     private static void writeRecordFields(JsonGenerator json, Object record, UnaryOperator<String> formatKey)
