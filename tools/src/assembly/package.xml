@@ -49,6 +49,8 @@
         <include>bin/find-jdk.sh</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>python/pyproject.toml</include>
+        <include>python/src/stitchgraph/**</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>

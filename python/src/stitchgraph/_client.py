@@ -1,0 +1,88 @@
+"""The blocking client."""
+
+import asyncio
+import functools
+import os
+import threading
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from stitchgraph._async_client import _DEFAULT_OPTIONS, AsyncClient
+from stitchgraph._errors import StitchgraphError
+from stitchgraph._options import ClientOptions
+
+_CLOSE_TIMEOUT_SECONDS = 2  # A call ends within its backoff, so this only bounds the wait for gRPC's own tasks.
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+
+
+def _make_blocking(
+    method: Callable[Concatenate[AsyncClient, _Parameters], Coroutine[Any, Any, _Result]],
+) -> Callable[Concatenate["Client", _Parameters], _Result]:
+    @functools.wraps(method)
+    def call_method(client: "Client", /, *args: _Parameters.args, **kwargs: _Parameters.kwargs) -> _Result:
+        with client._lock:
+            loop = client._get_loop()
+            future = asyncio.run_coroutine_threadsafe(method(client._async_client, *args, **kwargs), loop)
+        return future.result()
+
+    return call_method
+
+
+class Client:
+    """The calls of AsyncClient, blocking and thread-safe. The first call starts the client's thread."""
+
+    write_edges = _make_blocking(AsyncClient.write_edges)
+    ban_nodes = _make_blocking(AsyncClient.ban_nodes)
+    unban_nodes = _make_blocking(AsyncClient.unban_nodes)
+    read_version = _make_blocking(AsyncClient.read_version)
+    read_connected = _make_blocking(AsyncClient.read_connected)
+    read_components = _make_blocking(AsyncClient.read_components)
+    read_component = _make_blocking(AsyncClient.read_component)
+    find_path = _make_blocking(AsyncClient.find_path)
+
+    def __init__(self, urls: str | Sequence[str], options: ClientOptions = _DEFAULT_OPTIONS) -> None:
+        self._async_client = AsyncClient(urls, options)
+        self._lock = threading.Lock()
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._process_id = 0
+        self._is_closed = False
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Fails the calls that are still running, and ends the client's thread."""
+        with self._lock:
+            loop = None if self._is_closed or self._process_id != os.getpid() else self._loop
+            self._is_closed = True
+        if loop is not None:
+            asyncio.run_coroutine_threadsafe(self._finish_calls(), loop).result()
+            loop.call_soon_threadsafe(loop.stop)
+
+    def _get_loop(self) -> asyncio.AbstractEventLoop:
+        if self._is_closed:
+            raise StitchgraphError("CANCELLED", "the client is closed")
+        if self._loop is None:
+            self._process_id = os.getpid()
+            self._loop = asyncio.new_event_loop()
+            threading.Thread(target=_run_loop, args=(self._loop,), name="stitchgraph", daemon=True).start()
+        elif self._process_id != os.getpid():
+            raise RuntimeError("the client was used before this process was forked; make its first call after the fork")
+        return self._loop
+
+    async def _finish_calls(self) -> None:
+        await self._async_client.close()
+        if tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+            await asyncio.wait(tasks, timeout=_CLOSE_TIMEOUT_SECONDS)
+
+
+def _run_loop(loop: asyncio.AbstractEventLoop) -> None:
+    try:
+        loop.run_forever()
+    finally:
+        loop.close()

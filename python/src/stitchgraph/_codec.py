@@ -1,0 +1,93 @@
+"""Converts between the model and the messages of the stream."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from stitchgraph._errors import StitchgraphError
+from stitchgraph._model import Component, Edge, NearestBan, PathEdge, PathResult, SearchLimits
+from stitchgraph._schema import stitchgraph_pb2 as schema
+
+EdgeTuple = Edge | tuple[str | None, str | None] | tuple[str | None, str | None, str]
+
+
+def encode_key(key: str | None) -> bytes:
+    """Leaves all validation to the server, which refuses or skips an empty key and a lone surrogate."""
+    if key is None:
+        return b""
+    if not isinstance(key, str):
+        raise TypeError(f"key={key!r} must be a str")
+    return key.encode(errors="surrogatepass")
+
+
+def list_keys(name: str, keys: Iterable[str]) -> list[str]:
+    if isinstance(keys, str):
+        raise TypeError(f"{name}={keys!r} must be a list of str, not one str")
+    return list(keys)
+
+
+def encode_edge(edge: EdgeTuple) -> schema.Edge:
+    if not isinstance(edge, tuple | list) or len(edge) not in (2, 3):
+        raise TypeError(f"edge={edge!r} must be (source, target) or (source, target, type)")
+    source, target, edge_type = Edge(*edge)
+    return schema.Edge(source=encode_key(source), target=encode_key(target), type=encode_key(edge_type))
+
+
+def encode_read_mode(max_lag_millis: int | None, version: int | None) -> schema.ReadMode:
+    if max_lag_millis is not None and version is not None:
+        raise ValueError(f"max_lag_millis={max_lag_millis} and version={version} exclude each other")
+    return schema.ReadMode(max_lag_millis=max_lag_millis, version=version)
+
+
+def encode_limits(limits: SearchLimits) -> schema.SearchLimits:
+    edge_types = None if limits.edge_types is None else list_keys("edge_types", limits.edge_types)
+    if edge_types == []:
+        raise ValueError("edge_types must have at least one type, or be None for all types")
+    return schema.SearchLimits(
+        max_hops=limits.max_hops,
+        max_degree=limits.max_degree,
+        edge_types=map(encode_key, edge_types or ()),
+        max_visited=limits.max_visited,
+    )
+
+
+def decode_keys(keys: Iterable[bytes]) -> list[str]:
+    return [key.decode() for key in keys]
+
+
+def decode_lag(result: schema.Connected | schema.Components | schema.PathResult) -> int | None:
+    return result.lag_millis if result.HasField("lag_millis") else None
+
+
+def decode_components(nodes: Sequence[str], states: Sequence[schema.NodeState]) -> list[Component]:
+    return [
+        Component(node, state.banned, state.component_id or None, state.size, state.banned_count, _decode_search(state))
+        for node, state in zip(nodes, states, strict=True)
+    ]
+
+
+def decode_path_result(result: schema.PathResult) -> PathResult:
+    return PathResult(**_decode_path_fields(result.path), version=result.version, lag_millis=decode_lag(result))
+
+
+def _decode_search(state: schema.NodeState) -> NearestBan | StitchgraphError | None:
+    search = state.nearest_ban
+    if search.HasField("error"):
+        return StitchgraphError(search.error.code, search.error.message)
+    if search.HasField("path"):
+        path_fields = _decode_path_fields(search.path)
+        return NearestBan(**path_fields, edge_version=search.edge_version, lag_millis=search.lag_millis)
+    return None
+
+
+def _decode_path_fields(path: schema.Path) -> dict[str, Any]:
+    return {
+        "found": path.found,
+        "nodes": decode_keys(path.nodes),
+        "edges": list(map(_decode_path_edge, path.edges)),
+        "skipped_hub_count": path.skipped_hub_count,
+    }
+
+
+def _decode_path_edge(edge: schema.PathEdge) -> PathEdge:
+    version = edge.version if edge.HasField("version") else None
+    return PathEdge(edge.source.decode(), edge.target.decode(), edge.type.decode(), version)

@@ -1,0 +1,118 @@
+"""The arguments and results of calls."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from stitchgraph._errors import StitchgraphError
+
+
+class Edge(NamedTuple):
+    """An edge to write. A key of None is invalid, so `skip_invalid` skips its edge."""
+
+    source: str | None
+    target: str | None
+    type: str = "link"
+
+
+@dataclass(frozen=True, kw_only=True)
+class SearchLimits:
+    """The limits of a search. None stands for the server's default, and a check requires `max_degree`."""
+
+    max_hops: int | None = None
+    max_degree: int | None = None
+    edge_types: Sequence[str] | None = None
+    max_visited: int | None = None
+
+
+class PathEdge(NamedTuple):
+    """An edge of a path, as it was written. `version` is None for an edge that only the check itself has written."""
+
+    source: str
+    target: str
+    type: str
+    version: int | None
+
+
+@dataclass(frozen=True)
+class Path:
+    """A shortest path, or with `found` False the proof that there is none. Its truth value is `found`."""
+
+    found: bool
+    nodes: Sequence[str]
+    edges: Sequence[PathEdge]
+    skipped_hub_count: int
+
+    def __bool__(self) -> bool:
+        return self.found
+
+    @property
+    def hops(self) -> int | None:
+        return len(self.edges) if self.found else None
+
+
+@dataclass(frozen=True)
+class PathResult(Path):
+    """A path at `version`. `lag_millis` is None in a pinned read."""
+
+    version: int
+    lag_millis: int | None
+
+
+@dataclass(frozen=True)
+class NearestBan(Path):
+    """A path to a ban through the edges of `edge_version` and those of the check."""
+
+    edge_version: int
+    lag_millis: int
+
+
+@dataclass(frozen=True)
+class Component:
+    """The state of `node` and of its component. `component_id` is None if the node does not exist."""
+
+    node: str
+    banned: bool
+    component_id: str | None
+    size: int
+    banned_count: int
+    search_outcome: NearestBan | StitchgraphError | None = None
+
+    @property
+    def nearest_ban(self) -> NearestBan:
+        """The result of the check's search. A failed search raises its error, so it cannot pass for "not found"."""
+        if self.search_outcome is None:
+            raise ValueError(f"node={self.node!r} was not read by write_edges with nearest_ban")
+        if isinstance(self.search_outcome, StitchgraphError):
+            raise self.search_outcome
+        return self.search_outcome
+
+
+@dataclass(frozen=True)
+class WriteResult:
+    """`components` has an item for each key of `check`, and `skipped_edges` has indexes into the edges."""
+
+    version: int
+    components: Sequence[Component]
+    skipped_edges: Sequence[int]
+
+
+@dataclass(frozen=True)
+class ComponentsResult:
+    """`components` has an item for each requested node. `lag_millis` is None in a pinned read."""
+
+    components: Sequence[Component]
+    version: int
+    lag_millis: int | None
+
+
+@dataclass(frozen=True)
+class ConnectedResult:
+    """Its truth value is `connected`. `lag_millis` is None in a pinned read."""
+
+    connected: bool
+    version: int
+    lag_millis: int | None
+
+    def __bool__(self) -> bool:
+        return self.connected

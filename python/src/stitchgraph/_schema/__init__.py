@@ -1,0 +1,1 @@
+"""Generated from stitchgraph.proto by `bin/test-python --generate`."""
