@@ -61,7 +61,7 @@ final class RecordingClient {
     }
 
     /** A write of edges or a read of nodes, with itemCount edges and keys. */
-    private record NodeRequest<T>(int itemCount, BiConsumer<GraphService, Callback<T>> request)
+    record NodeRequest<T>(int itemCount, BiConsumer<GraphService, Callback<T>> request)
             implements BiConsumer<GraphService, Callback<T>> {
         @Override
         public void accept(GraphService service, Callback<T> callback) {

@@ -63,12 +63,14 @@ final class SearchClient {
                 "writeAndSearch " + edges + " " + search + " " + mode,
                 serverId,
                 timeoutMillis,
-                (service, callback) -> service.writeEdgesAndSearch(
-                        edges.stream().map(History.TextEdge::toEdge).toList(),
-                        Keys.encodeKeys(search.startKeys()),
-                        new NearestBanQuery(createLimits(search), mode),
-                        timeoutMillis,
-                        callback));
+                new RecordingClient.NodeRequest<>(
+                        edges.size() + search.startKeys().size(),
+                        (service, callback) -> service.writeEdgesAndSearch(
+                                edges.stream().map(History.TextEdge::toEdge).toList(),
+                                Keys.encodeKeys(search.startKeys()),
+                                new NearestBanQuery(createLimits(search), mode),
+                                timeoutMillis,
+                                callback)));
         return client.recordEdgeWrite(call, edges, search.startKeys(), CheckResult::components)
                 .addSuccessHandler(result -> {
                     for (int index = 0; index < search.startKeys().size(); index++) {

@@ -45,7 +45,11 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(ClusterSettings settings) {
-        cluster = new GraphCluster(settings.hashSeed(), settings);
+        this(settings, 0);
+    }
+
+    ScriptedCluster(ClusterSettings settings, int checkLoopCount) {
+        cluster = new GraphCluster(settings.hashSeed(), settings, checkLoopCount);
         cluster.setIndirectRoutes(false); // A script's fault on a link must take effect as written.
         client = new RecordingClient(cluster);
         cluster.waitUntilReady();

@@ -32,23 +32,17 @@ import org.jspecify.annotations.Nullable;
  * <p>Other loops have copies, which follow it through snapshots. So every field except the listeners must be replaceable
  * and hold a value that never changes, and a copy may change only the leaders and the latest version by itself.
  */
-public final class ClusterView {
+public final class ClusterView implements Cloneable {
     public static final long UNKNOWN_VERSION = -1;
 
     private static final long SUSPENSION_NANOS = 1000 * ServerContext.MILLISECOND;
 
     /** The state of a view at one moment. Immutable. */
     public static final class Snapshot {
-        private final @Nullable Object[] values;
-        private final int[] shardLeaders;
-        private final int rootLeader;
-        private final long latestVersion;
+        private final ClusterView state;
 
-        private Snapshot(ClusterView view) {
-            values = ViewFields.readValues(view);
-            shardLeaders = view.shardLeaders;
-            rootLeader = view.rootLeader;
-            latestVersion = view.latestVersion;
+        private Snapshot(ClusterView state) {
+            this.state = state;
         }
     }
 
@@ -110,17 +104,23 @@ public final class ClusterView {
     }
 
     public Snapshot takeSnapshot() {
-        return new Snapshot(this);
+        try {
+            return new Snapshot((ClusterView) clone());
+        } catch (CloneNotSupportedException exception) {
+            throw new LinkageError("ClusterView must be Cloneable", exception);
+        }
     }
 
     /**
-     * Moves a copy from previous to next, and runs its listeners for leaders and exclusions. It takes only the leaders that
+     * Moves a copy from one snapshot to the next, and runs its listeners for leaders and exclusions. It takes only the leaders that
      * differ between the two, because a redirect may be more recent.
      */
     @SuppressWarnings("ReferenceEquality") // A changed value is a new object.
-    public void applySnapshot(Snapshot previous, Snapshot next) {
+    public void applySnapshot(Snapshot previousSnapshot, Snapshot nextSnapshot) {
+        ClusterView previous = previousSnapshot.state;
+        ClusterView next = nextSnapshot.state;
         Set<Integer> oldAvoidedIds = avoidedIds;
-        ViewFields.writeValues(this, next.values);
+        ViewFields.copyValues(next, this);
         observeVersion(next.latestVersion);
         if (next.rootLeader != previous.rootLeader) {
             setLeader(Placement.ROOT, next.rootLeader);

@@ -4,7 +4,6 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Copies the state of a {@link ClusterView}. It uses reflection, so that no field can be left out. Thread-safe. */
 final class ViewFields {
@@ -22,22 +21,10 @@ final class ViewFields {
 
     private ViewFields() {}
 
-    static @Nullable Object[] readValues(ClusterView view) {
-        @Nullable Object[] values = new Object[FIELDS.length];
+    static void copyValues(ClusterView source, ClusterView target) {
         try {
-            for (int index = 0; index < FIELDS.length; index++) {
-                values[index] = FIELDS[index].get(view);
-            }
-        } catch (IllegalAccessException exception) {
-            throw new LinkageError("a field of ClusterView is not accessible", exception);
-        }
-        return values;
-    }
-
-    static void writeValues(ClusterView view, @Nullable Object[] values) {
-        try {
-            for (int index = 0; index < FIELDS.length; index++) {
-                FIELDS[index].set(view, values[index]);
+            for (Field field : FIELDS) {
+                field.set(target, field.get(source));
             }
         } catch (IllegalAccessException exception) {
             throw new LinkageError("a field of ClusterView is not accessible", exception);

@@ -245,7 +245,7 @@ public final class Gateway implements GraphService {
         if (isCheck && !keys.isEmpty()) {
             services.checks().recordCheck();
         }
-        long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes();
+        long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes() / context.gatewayCount();
         (isCheck ? reads : batchReads)
                 .startRequest(
                         keys.size() <= MAX_UNSLICED_READ_KEYS

@@ -1,5 +1,7 @@
 package io.stitchgraph.server.platform;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides whether an event loop polls instead of blocking. Waking a thread costs more than most events, for both the
  * sleeper and the waker, so a busy loop polls briefly after each event. That needs a spare core. journal/latency.md and
@@ -14,6 +16,8 @@ final class BusyPolling {
     private static final long MAX_SAMPLE_NANOS = 500_000;
     private static final int AVERAGED_GAP_COUNT = 64;
 
+    private static final ThreadLocal<@Nullable BusyPolling> CURRENT = new ThreadLocal<>();
+
     private final long pollNanos = isEnabled() ? POLL_NANOS : 0;
     private long lastWorkNanos = System.nanoTime();
     private long averageGapNanos = MAX_SAMPLE_NANOS;
@@ -21,6 +25,16 @@ final class BusyPolling {
 
     static boolean isEnabled() {
         return Runtime.getRuntime().availableProcessors() >= MIN_PROCESSOR_COUNT;
+    }
+
+    /** Returns whether the calling thread is an event loop for which requests are waiting at most times. */
+    static boolean isCurrentThreadBusy() {
+        BusyPolling polling = CURRENT.get();
+        return polling != null && polling.averageGapNanos < MAX_SAMPLE_NANOS / 2;
+    }
+
+    void bindToCurrentThread() {
+        CURRENT.set(this);
     }
 
     /** Called at the end of a batch of work that began at startNanos. */

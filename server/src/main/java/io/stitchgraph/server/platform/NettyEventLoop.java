@@ -43,7 +43,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         this.failureHandler = failureHandler;
         workers = new WorkerPools();
         ioLoop = new IoLoop(null, new ThreadPerTaskExecutor(new LatencyThreadFactory("protocol", false)));
-        ioLoop.execute(() -> {}); // Netty starts its thread with the first task.
+        ioLoop.execute(polling::bindToCurrentThread); // Netty starts its thread with the first task.
     }
 
     /** Creates a further loop of protocolLoop's server, which its group shuts down. */
@@ -51,7 +51,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         failureHandler = protocolLoop.failureHandler;
         workers = protocolLoop.workers;
         ioLoop = new IoLoop(group, threadStarter);
-        ioLoop.execute(() -> {});
+        ioLoop.execute(polling::bindToCurrentThread);
     }
 
     /** Returns the Netty view of this loop, for registering channels. */

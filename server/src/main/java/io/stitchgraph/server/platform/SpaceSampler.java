@@ -18,7 +18,7 @@ final class SpaceSampler {
     /** A sample of this age starts a query. */
     private static final long REFRESH_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** From this age, the caller that starts the query waits for it, for up to QUERY_TIMEOUT_NANOS. */
+    /** From this age, the caller that starts the query waits for it, for up to QUERY_TIMEOUT_NANOS, unless it is a busy event loop. */
     private static final long STALE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long QUERY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -40,7 +40,8 @@ final class SpaceSampler {
         if (previous == null) {
             takeSample();
         } else if (System.nanoTime() - previous.startNanos() >= REFRESH_AGE_NANOS && queryLatch.getCount() == 0) {
-            startQuery(System.nanoTime() - previous.startNanos() >= STALE_AGE_NANOS ? QUERY_TIMEOUT_NANOS : 0);
+            boolean isStale = System.nanoTime() - previous.startNanos() >= STALE_AGE_NANOS;
+            startQuery(isStale && !BusyPolling.isCurrentThreadBusy() ? QUERY_TIMEOUT_NANOS : 0);
         }
         return Objects.requireNonNull(sample).space();
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,24 @@ class NettyEventLoopTest {
 
     @AutoClose
     private final NettyEventLoop loop = new NettyEventLoop(failures::add);
+
+    @Test
+    void reportsUseOfItsStateByAnHttpThread() throws Exception {
+        var group = new HttpLoopGroup(1, Thread.ofPlatform().name("http").factory(), loop);
+        try {
+            NettyEventLoop httpLoop = group.getLoops().getFirst();
+            httpLoop.execute(() -> {
+                httpLoop.requireOwnership();
+                events.add("own state");
+                loop.requireOwnership();
+            });
+
+            assertThat(events.take()).isEqualTo("own state");
+            assertThat(failures.take()).hasMessage("thread http has used the state of another event loop");
+        } finally {
+            group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
 
     @Test
     void runsAfterBatchTasksAfterReadyTasksAndBeforeBlocking() throws Exception {

@@ -35,8 +35,8 @@ public final class Searches {
                 new NeighborhoodReads(context, gateway.dispatcher()),
                 edgeVersions,
                 new BanFilter(context, gateway.dispatcher()),
-                new HubCache(edgeVersions, budget.getSearchCacheBytes()),
-                new SearchMemory(budget.getSearchBytes()));
+                new HubCache(edgeVersions, budget.getSearchCacheBytes() / context.gatewayCount()),
+                new SearchMemory(budget.getSearchBytes() / context.gatewayCount()));
         checkSearches = new Admission(context, "searches of checks");
         pathReads = new Admission(context, "searches");
     }
