@@ -18,8 +18,12 @@ class GatewayLoopTest {
     @ValueSource(ints = {1, 2, 3, 4})
     void freshReadJoinsNoRoundThatBeganBeforeItsArrival(int seed) {
         ScriptedCluster script = createCluster(seed, 1);
-        int writerId = script.getLeaderId(ROOT);
-        int readerId = script.findServerOutside(ROOT);
+        int writerId = script.getLeaderId(0);
+        int readerId = script.cluster.getServerIds().stream()
+                .filter(id -> !script.getReplicaIds(ROOT).contains(id)
+                        && !script.getReplicaIds(0).contains(id))
+                .findFirst()
+                .orElseThrow();
         script.writeEdge(writerId, "a", "b");
         for (int senderId : script.cluster.getServerIds()) {
             script.cluster.getNetwork().setLinkDelay(senderId, readerId, Duration.ofMillis(60));
@@ -87,6 +91,6 @@ class GatewayLoopTest {
 
     private static ScriptedCluster createCluster(long seed, int loopCount) {
         return new ScriptedCluster(
-                new ClusterSettings(seed, 1, GraphCluster.createAddresses(7), 256, 8, 4096, 25, 0), loopCount);
+                new ClusterSettings(seed, 1, GraphCluster.createAddresses(9), 256, 8, 4096, 25, 0), loopCount);
     }
 }
