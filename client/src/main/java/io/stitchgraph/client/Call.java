@@ -179,6 +179,10 @@ final class Call<T> {
         return operation.getIdempotencyKey();
     }
 
+    int getWeight() {
+        return ((StreamOperation<T>) operation).getWeight();
+    }
+
     ProtobufWriter getMessage() {
         return Objects.requireNonNull(message);
     }

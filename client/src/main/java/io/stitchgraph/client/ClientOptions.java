@@ -30,8 +30,8 @@ public final class ClientOptions {
     Duration timeout = Duration.ofSeconds(5);
     Duration failoverDelay = Duration.ofMillis(200);
     int maxAttempts = Integer.MAX_VALUE;
-    /** About what one thread of a server handles of checks that search, and a tenth of its other checks. For tests. */
-    long callsPerSecondPerStream = 12_000;
+    /** About 40% of what one thread of a server handles. Only tests change it. */
+    long callsPerSecondPerStream = 50_000;
 
     int ioThreadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
     int maxConnectionsPerServer = 512;

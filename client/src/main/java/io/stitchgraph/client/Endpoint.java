@@ -45,6 +45,7 @@ final class Endpoint {
     /** More streams than this would share a thread of the server. */
     volatile int threadCount = 1;
 
+    /** Each call counts with its {@link StreamOperation#getWeight}. */
     final LongAdder streamedCallCount = new LongAdder();
 
     /** The last routing that this server sent. It is null until the server has proved to be of the cluster. */

@@ -34,6 +34,7 @@ final class Operations {
     static final int MAX_STREAMED_ITEMS = 128;
 
     private static final int MAX_SAMPLED_SOURCES = 16;
+    private static final int EDGES_PER_WEIGHT = 8;
 
     private Operations() {}
 
@@ -116,6 +117,11 @@ final class Operations {
             int start = writer.startMessage(WRITE_EDGES_FIELD_NUMBER);
             encodeFields(writer);
             writer.finishMessage(start);
+        }
+
+        @Override
+        public int getWeight() {
+            return 1 + edges.size() / EDGES_PER_WEIGHT;
         }
 
         void encodeFields(ProtobufWriter writer) {

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations that search, each with its form in both protocols. Their lists are immutable. */
 final class SearchOperations {
+    private static final int SEARCH_WEIGHT = 4;
+
     private SearchOperations() {}
 
     /** Searches a banned node if target is null. */
@@ -54,6 +56,11 @@ final class SearchOperations {
         @Override
         public @Nullable String findRoutingKey() {
             return nodes.isEmpty() ? null : nodes.get(0);
+        }
+
+        @Override
+        public int getWeight() {
+            return SEARCH_WEIGHT;
         }
 
         @Override
@@ -121,6 +128,11 @@ final class SearchOperations {
         @Override
         public @Nullable String findRoutingKey() {
             return write.findRoutingKey();
+        }
+
+        @Override
+        public int getWeight() {
+            return SEARCH_WEIGHT;
         }
 
         @Override

@@ -249,16 +249,17 @@ final class StreamConnection implements GrpcStream.Listener {
             return;
         }
         long nowNanos = System.nanoTime();
-        long firstId = lastId;
+        long weight = 0;
         while (!unsentAttempts.isEmpty() && stream.getBatchBytes() < MAX_BATCH_BYTES) {
             Attempt attempt = unsentAttempts.remove();
             Call<?> call = attempt.call();
             if (call.tryMarkSent(nowNanos)) {
                 sentAttempts.put(++lastId, attempt);
+                weight += call.getWeight();
                 stream.appendRequest(lastId, call.getServerTimeoutMillis(nowNanos), call.getMessage());
             }
         }
-        endpoint.streamedCallCount.add(lastId - firstId);
+        endpoint.streamedCallCount.add(weight);
         stream.writeBatch(() -> {
             isWriting = false;
             scheduleWrite();

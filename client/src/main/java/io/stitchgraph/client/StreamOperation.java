@@ -16,6 +16,11 @@ interface StreamOperation<T> extends Operation<T> {
     @Nullable
     String findRoutingKey();
 
+    /** Returns the work of a server for this operation, in multiples of that for a payment. */
+    default int getWeight() {
+        return 1;
+    }
+
     /** Writes the field of a Request that is its call. */
     void encodeMessage(ProtobufWriter writer);
 
