@@ -61,7 +61,9 @@ public final class LocalRemoval implements RemovalPlanner {
         matches = new MatchingEdges(context.partitioner(), removals.rules());
         search = new SplitSearch(matches, removals.removesIsolatedNodes());
         long nodeBudget = context.platform().memory().getBudget().getSearchBytes() / 4 / KNOWN_NODE_BYTES;
-        limits = new SplitSearch.Limits((int) Math.min(MAX_KNOWN_NODE_COUNT, nodeBudget), MAX_CHANGE_COUNT);
+        // The window scales the limit down in a cluster with tiny settings, so that tests reach both planners.
+        int maxChangeCount = Math.min(MAX_CHANGE_COUNT, context.settings().windowEntryCount() / 2);
+        limits = new SplitSearch.Limits((int) Math.min(MAX_KNOWN_NODE_COUNT, nodeBudget), maxChangeCount);
         chunkCounts = new int[context.settings().shardCount()];
     }
 
