@@ -58,7 +58,9 @@ public final class HedgePolicy {
         }
         if (attemptCount == 0
                 && ((groupRequest instanceof GroupRequest.Scan scan && scan.listsMembers())
-                        || (groupRequest instanceof NeighborhoodRequest request && request.isUrgent()))) {
+                        || (groupRequest instanceof NeighborhoodRequest request
+                                && request.isUrgent()
+                                && request.isShipped()))) {
             // A page, or a level of a search, waits for the slowest of many calls.
             return Math.min(SLOW_OPERATION_NANOS, lookupLatency.getHedgeNanos() + MEMBER_SCAN_NANOS);
         }

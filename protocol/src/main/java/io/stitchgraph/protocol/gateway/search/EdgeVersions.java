@@ -65,6 +65,10 @@ final class EdgeVersions {
         }
     }
 
+    boolean isShipped(long version) {
+        return version <= shippedVersion;
+    }
+
     /** Returns null if the search must be fresh, because no shipped version is recent enough. */
     @Nullable
     Confirmation selectVersion(ReadMode mode) {

@@ -45,7 +45,8 @@ final class NeighborhoodReads {
         void sendUnansweredItems() {
             int offset = offsets.getInt(answeredCount);
             var unanswered = new Bytes(requests.getArray(), offset, requests.getLength() - offset);
-            dispatcher.startCall(shardId, new NeighborhoodRequest(version, isUrgent, unanswered), this);
+            dispatcher.startCall(
+                    shardId, new NeighborhoodRequest(version, isUrgent, versions.isShipped(version), unanswered), this);
         }
 
         @Override
@@ -70,11 +71,13 @@ final class NeighborhoodReads {
 
     private final ServerContext context;
     private final Dispatcher dispatcher;
+    private final EdgeVersions versions;
     private final CoalescingTask flush;
     private final List<List<Batch>> unsentBatchesByShard;
     private final IntArrayList unsentShardIds = new IntArrayList();
 
-    NeighborhoodReads(ServerContext context, Dispatcher dispatcher) {
+    NeighborhoodReads(ServerContext context, Dispatcher dispatcher, EdgeVersions versions) {
+        this.versions = versions;
         this.context = context;
         this.dispatcher = dispatcher;
         flush = new CoalescingTask(context, this::sendBatches);

@@ -32,7 +32,7 @@ public final class Searches {
         MemoryBudget budget = context.platform().memory().getBudget();
         services = new SearchServices(
                 gateway,
-                new NeighborhoodReads(context, gateway.dispatcher()),
+                new NeighborhoodReads(context, gateway.dispatcher(), edgeVersions),
                 edgeVersions,
                 new BanFilter(context, gateway.dispatcher()),
                 new HubCache(edgeVersions, budget.getSearchCacheBytes() / context.gatewayCount()),
