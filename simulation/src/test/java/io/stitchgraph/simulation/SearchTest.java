@@ -162,6 +162,59 @@ final class SearchTest {
     }
 
     @Test
+    void searchesNoVersionBeforeRemoval() {
+        writePath("link", "account", "device", "banned");
+        writePath("link", "account", "p1", "p2", "p3", "p4", "banned");
+        banNode("banned");
+        script.runFor(Duration.ofSeconds(2));
+        List<TextEdge> payment = List.of(new TextEdge("account", "card", "link"));
+        Remover remover = startRemoval(Remover.Selection.selectEdges(List.of(new TextEdge("device", "banned", "link"))));
+
+        List<Call<CheckResult>> calls = new ArrayList<>();
+        while (!remover.isEnded() || calls.size() < 10) {
+            calls.add(sendCheck(payment, "card", 30, STALE, TIMEOUT_MILLIS));
+            script.runFor(Duration.ofMillis(2));
+        }
+
+        assertThat(getAnswer(calls.getFirst()).path().isFound()).isTrue();
+        assertThat(check(payment, "card", 30, STALE).path().isFound()).isFalse();
+        assertThat(calls).allSatisfy(this::getAnswer);
+    }
+
+    @Test
+    void readsHubAgainAfterRemoval() {
+        writePath("link", "start", "hub", "banned");
+        writePath("link", "hub", "leaf");
+        banNode("banned");
+        assertThat(findNodes(createSearch("start", null, 4, 2))).isEmpty();
+
+        waitForRemoval(Remover.Selection.selectNodes(List.of("leaf"), /* blocks= */ false));
+
+        assertThat(findNodes(createSearch("start", null, 4, 2))).hasSize(3);
+    }
+
+    @Test
+    void ignoresOwnEdgesOfBlockedNode() {
+        writePath("link", "card", "p1", "p2", "p3", "p4", "banned");
+        writePath("link", "blocked", "other");
+        banNode("banned");
+        waitForRemoval(Remover.Selection.selectNodes(List.of("blocked"), /* blocks= */ true));
+        script.runFor(Duration.ofSeconds(2));
+
+        NearestBan.Answer answer = check(
+                List.of(
+                        new TextEdge("card", "blocked", "link"),
+                        new TextEdge("card", "account", "link"),
+                        new TextEdge("blocked", "banned", "link")),
+                "card",
+                30,
+                STALE);
+
+        assertThat(answer.edgeStamp().lagMillis()).isPositive();
+        assertThat(answer.path().isFound()).isFalse();
+    }
+
+    @Test
     void searchesFreshWhileOtherShardsAreIdle() {
         writePath("link", "a", "banned");
         banNode("banned");
@@ -248,6 +301,16 @@ final class SearchTest {
         script.runFor(Duration.ofSeconds(1));
         checkStar();
         script.runFor(Duration.ofSeconds(1));
+    }
+
+    private Remover startRemoval(Remover.Selection selection) {
+        var caller = new OperationCaller(script.cluster, script.client, new SplittableRandom(1));
+        return new Remover(
+                script.cluster, script.client, caller, "removal", selection, /* removesIsolatedNodes= */ false, /* isDryRun= */ false);
+    }
+
+    private void waitForRemoval(Remover.Selection selection) {
+        script.cluster.waitUntil("the removal has ended", Duration.ofSeconds(60), startRemoval(selection)::isEnded);
     }
 
     private void assertFilterRecovers() {
