@@ -168,7 +168,8 @@ final class SearchTest {
         banNode("banned");
         script.runFor(Duration.ofSeconds(2));
         List<TextEdge> payment = List.of(new TextEdge("account", "card", "link"));
-        Remover remover = startRemoval(Remover.Selection.selectEdges(List.of(new TextEdge("device", "banned", "link"))));
+        Remover remover =
+                startRemoval(Remover.Selection.selectEdges(List.of(new TextEdge("device", "banned", "link"))));
 
         List<Call<CheckResult>> calls = new ArrayList<>();
         while (!remover.isEnded() || calls.size() < 10) {
@@ -306,7 +307,13 @@ final class SearchTest {
     private Remover startRemoval(Remover.Selection selection) {
         var caller = new OperationCaller(script.cluster, script.client, new SplittableRandom(1));
         return new Remover(
-                script.cluster, script.client, caller, "removal", selection, /* removesIsolatedNodes= */ false, /* isDryRun= */ false);
+                script.cluster,
+                script.client,
+                caller,
+                "removal",
+                selection,
+                /* removesIsolatedNodes= */ false,
+                /* isDryRun= */ false);
     }
 
     private void waitForRemoval(Remover.Selection selection) {

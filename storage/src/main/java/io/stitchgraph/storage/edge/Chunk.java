@@ -1,6 +1,7 @@
 package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.core.Partitioner;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +21,24 @@ final class Chunk {
 
     private volatile @Nullable MemoryRun run;
 
+    /** Smaller chunks that together have the same batches, and that readers use until this one is sorted. */
+    private volatile List<Chunk> substitutes;
+
     /** A chunk as readers see it, with versionOffset added to its versions. */
     record View(Chunk chunk, long versionOffset) {
-        Run sortEdges(Partitioner partitioner) {
-            return chunk.sortEdges(partitioner).shiftVersions(versionOffset);
+        void addRuns(Partitioner partitioner, List<Run> runs) {
+            List<Chunk> parts = chunk.substitutes;
+            if (parts.isEmpty()) {
+                runs.add(chunk.sortEdges(partitioner).shiftVersions(versionOffset));
+            } else {
+                parts.forEach(part -> new View(part, versionOffset).addRuns(partitioner, runs));
+            }
         }
     }
 
     /** @param inputBytes the size of the newest of batches, which form the chunk */
-    Chunk(Batch batches, int inputBytes, Consumer<EdgeView> compactVersions) {
+    Chunk(Batch batches, int inputBytes, List<Chunk> substitutes, Consumer<EdgeView> compactVersions) {
+        this.substitutes = substitutes;
         this.batches = batches;
         this.inputBytes = inputBytes;
         this.compactVersions = compactVersions;
@@ -48,6 +58,7 @@ final class Chunk {
         if (unsorted != null) {
             run = BatchSorter.sortBatches(unsorted, inputBytes, partitioner, compactVersions);
             batches = null;
+            substitutes = List.of();
         }
         return Objects.requireNonNull(run);
     }

@@ -13,7 +13,7 @@ record EdgeSource(
     /** Sorts the chunks that are not sorted yet. */
     List<Run> listRuns() {
         List<Run> runs = new ArrayList<>(files);
-        chunks.forEach(chunk -> runs.add(chunk.sortEdges(partitioner)));
+        chunks.forEach(chunk -> chunk.addRuns(partitioner, runs));
         return runs;
     }
 

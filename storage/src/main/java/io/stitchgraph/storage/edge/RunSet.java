@@ -53,7 +53,7 @@ final class RunSet {
         this.scope = scope;
         this.content = content;
         this.isStage = isStage;
-        tail = new Tail(content::compactVersions);
+        tail = new Tail(content::compactVersions, this::sortChunk);
         merges = new MergeScheduler(context, scope, content, this);
         lastAdditionNanos = context.loop.getNanoTime() - PACING_NANOS;
     }
@@ -150,10 +150,14 @@ final class RunSet {
         Chunk chunk = tail.removeBatches();
         if (chunk != null) {
             chunks.add(chunk);
-            // No request waits for the chunks of a stage.
-            Executor worker = isStage ? context.flushWorker : context.sortWorker;
-            scope.submitTask(worker, () -> chunk.sortEdges(context.partitioner), _ -> {});
+            sortChunk(chunk);
         }
+    }
+
+    private void sortChunk(Chunk chunk) {
+        // No request waits for the chunks of a stage.
+        Executor worker = isStage ? context.flushWorker : context.sortWorker;
+        scope.submitTask(worker, () -> chunk.sortEdges(context.partitioner), _ -> {});
     }
 
     /** Starts whatever is due. */

@@ -4,9 +4,14 @@ import static io.stitchgraph.storage.edge.StoreFixture.createBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.edge.StoreFixture.TextEdge;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -58,7 +63,7 @@ class EdgeReadCostTest {
 
     @Test
     void sortsEachUnflushedEdgeOnlyFewTimesForManyReads() {
-        var tail = new Tail(_ -> {});
+        var tail = new Tail(_ -> {}, _ -> {});
         Set<Chunk> sortedParts = new HashSet<>();
         var record = new byte[100];
         for (int count = 0; count < 10_000; count++) {
@@ -69,6 +74,32 @@ class EdgeReadCostTest {
             sortedParts.addAll(parts);
         }
         assertThat(sortedParts.stream().mapToLong(Chunk::getInputBytes).sum()).isLessThan(8L * tail.getByteCount());
+    }
+
+    @Test
+    void leavesLargeSortsOfUnflushedEdgesToTheBackground() {
+        var partitioner = new Partitioner(1, 1);
+        List<Chunk> backgroundChunks = new ArrayList<>();
+        var tail = new Tail(_ -> {}, backgroundChunks::add);
+        Set<MemoryRun> knownRuns = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (int count = 1; count <= 2000; count++) {
+            var record = new ByteWriter()
+                    .writeString("k".repeat(100) + count)
+                    .writeString("t")
+                    .writeString("link");
+            tail.addEdges(count, record.getArray(), 0, record.getLength());
+            List<Run> runs = new ArrayList<>();
+            tail.listParts().forEach(part -> new Chunk.View(part, 0).addRuns(partitioner, runs));
+
+            List<MemoryRun> sortedRuns =
+                    runs.stream().map(MemoryRun.class::cast).toList();
+            assertThat(sortedRuns.stream().mapToInt(MemoryRun::edgeCount).sum()).isEqualTo(count);
+            assertThat(sortedRuns).allMatch(run -> !knownRuns.add(run) || run.edgeCount() < 200);
+            if (count % 100 == 0) {
+                backgroundChunks.forEach(chunk -> knownRuns.add((MemoryRun) chunk.sortEdges(partitioner)));
+            }
+        }
+        assertThat(knownRuns).anyMatch(run -> run.edgeCount() > 500);
     }
 
     /** The filters accept about 1% of the new entries, those of a hub like any others. */
