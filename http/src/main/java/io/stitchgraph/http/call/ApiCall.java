@@ -289,7 +289,11 @@ public abstract class ApiCall {
                 if (check != null) {
                     check.queue.recordSuccess(check, trace.getStepStartNanos());
                 }
-                runGuarded(() -> handler.accept(value));
+                try {
+                    handler.accept(value);
+                } catch (RuntimeException | VirtualMachineError e) {
+                    fail(e);
+                }
             } else if (failureCode != null) {
                 handleServiceFailure(failureCode, failureMessage);
             } else {

@@ -71,10 +71,11 @@ public final class Read<T> {
     }
 
     private void serializeResult(T result) {
-        apiCall.compute(
-                format.itemCounter().applyAsInt(result) > ApiCall.MAX_INLINE_ITEM_COUNT,
-                () -> format.encoder().encode(result, this::measureLag),
-                this::sendResult);
+        if (format.itemCounter().applyAsInt(result) > ApiCall.MAX_INLINE_ITEM_COUNT) {
+            apiCall.compute(true, () -> format.encoder().encode(result, this::measureLag), this::sendResult);
+        } else {
+            sendResult(format.encoder().encode(result, this::measureLag));
+        }
     }
 
     private long measureLag(ReadStamp stamp) {

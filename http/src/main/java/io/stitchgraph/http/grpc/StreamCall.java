@@ -117,7 +117,12 @@ final class StreamCall extends ApiCall {
         switch (requireNonNull(route)) {
             case EDGES -> {
                 reserveEdgeWrite();
-                compute(isLarge, () -> request.readEdgeWrite(calls.requests), this::writeEdges);
+                // The calls inside compute have too many targets to be inlined.
+                if (isLarge) {
+                    compute(true, () -> request.readEdgeWrite(calls.requests), this::writeEdges);
+                } else {
+                    writeEdges(request.readEdgeWrite(calls.requests));
+                }
             }
             case BANS -> compute(isLarge, request::readBanWrite, this::writeBans);
             case CONNECTED -> {
@@ -150,12 +155,13 @@ final class StreamCall extends ApiCall {
     }
 
     private void writeEdges(GraphRequests.EdgeWrite write) {
-        calls.writeEdges(
-                this,
-                write,
-                result -> encodeAndSend(
-                        result.components().nodes().size(),
-                        () -> ProtobufResponses.encodeEdgeWrite(id, write, result)));
+        calls.writeEdges(this, write, result -> {
+            if (result.components().nodes().size() > MAX_INLINE_ITEM_COUNT) {
+                compute(true, () -> ProtobufResponses.encodeEdgeWrite(id, write, result), this::sendResult);
+            } else {
+                sendResult(ProtobufResponses.encodeEdgeWrite(id, write, result));
+            }
+        });
     }
 
     private void writeBans(GraphRequests.BanWrite write) {

@@ -103,6 +103,10 @@ public final class Admission {
         costs[slot] = cost;
     }
 
+    int countRequests() {
+        return slotCount - freeSlots.size();
+    }
+
     void releaseSlot(int slot) {
         costInFlight -= costs[slot];
         requests[slot] = null;

@@ -64,6 +64,11 @@ public abstract class Request<T> {
         admissionSlot = slot;
     }
 
+    /** Returns the number of requests in the admission that this one has passed, or 0. */
+    protected final int countConcurrentRequests() {
+        return admission == null ? 0 : admission.countRequests();
+    }
+
     /** Tells the admission, if this request has passed one, that only pairCount of its edgeCount edges reach the root. */
     protected final void releaseItems(int edgeCount, int pairCount) {
         if (admission != null && !isDone) {

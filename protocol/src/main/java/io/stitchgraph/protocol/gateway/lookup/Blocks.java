@@ -67,11 +67,6 @@ public final class Blocks {
         return isBlocked(edge.source()) || isBlocked(edge.target());
     }
 
-    /** Takes no time while nothing is blocked. */
-    public boolean namesBlockedNode(List<Edge> edges) {
-        return !list.isEmpty() && edges.stream().anyMatch(this::namesBlockedNode);
-    }
-
     /** blockVersion is the version of the root's list at version. */
     public void handleVersionUpdate(long version, long blockVersion) {
         if (version <= knownVersion) {

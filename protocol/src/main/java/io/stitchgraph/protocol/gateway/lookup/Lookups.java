@@ -22,13 +22,18 @@ import org.jspecify.annotations.Nullable;
 /** Combines the point reads of one loop iteration into one call for each shard and kind. Owned by the event loop. */
 public final class Lookups {
     private static final int MAX_BATCH_ITEMS = 1024;
-    private static final int SATURATED_BATCH_ITEMS = 24;
+
     private static final int TYPICAL_LABEL_BYTES = 8;
     private static final int TYPICAL_KEY_BYTES = 32;
 
     /** Receives results. index is the one given with the lookup, and version is the replica's. */
     public interface Listener extends ItemBatch.Owner {
         void handleNode(int index, long label, boolean banned, long version);
+
+        /** Like {@code Callback.prefetchState}, for the result at index. */
+        default long prefetchState(int index) {
+            return 0;
+        }
 
         /** May precede handleNode, with the summary of the node's component at the same version. */
         default void handleEarlySummary(int index, long label, Summary summary, long version) {}
@@ -65,6 +70,9 @@ public final class Lookups {
         public void handleResponse(CallResponse response) {
             long version = response.value();
             context.view().observeVersion(version);
+            for (int item = 0; item < owners.size(); item++) {
+                prefetchSink += owners.get(item).prefetchState(indexes.getInt(item));
+            }
             ByteReader reader = response.payload().openReader();
             Map<Map.Entry<Long, Long>, SummarySearch> searches = isSummary ? new LinkedHashMap<>() : Map.of();
             for (int item = 0; item < owners.size(); item++) {
@@ -111,6 +119,10 @@ public final class Lookups {
 
     private final List<Batch> unsentBatches = new ArrayList<>();
 
+    /** Consumes the loaded values, so that the compiler keeps the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     public Lookups(ServerContext context, Dispatcher dispatcher, HeavyCache heavyCache) {
         this.heavyCache = heavyCache;
         this.context = context;
@@ -120,14 +132,9 @@ public final class Lookups {
         lastItemCounts = new int[openBatches.length];
     }
 
-    /**
-     * Returns true unless the key with keyHash is looked up on this server, and in batches so large that the server is
-     * saturated. A summary that may not be needed then costs more than a second round for those that are.
-     */
-    public boolean shouldReadAhead(long keyHash) {
-        int shardId = context.partitioner().getShard(keyHash);
-        return lastItemCounts[getSlot(shardId, false, true)] < SATURATED_BATCH_ITEMS
-                || context.view().getNearestHost(shardId) != context.serverId();
+    /** Returns true if the key with keyHash is normally looked up on this server. */
+    public boolean isLocal(long keyHash) {
+        return context.view().getNearestHost(context.partitioner().getShard(keyHash)) == context.serverId();
     }
 
     /** The key is a range of array. */
@@ -176,7 +183,7 @@ public final class Lookups {
         int slot = getSlot(shardId, isSummary, at.isLatest());
         Batch batch = openBatches[slot];
         if (batch == null || batch.owners.size() == MAX_BATCH_ITEMS) {
-            batch = new Batch(shardId, isSummary, at.isLatest(), lastItemCounts[slot] + 4);
+            batch = new Batch(shardId, isSummary, at.isLatest(), lastItemCounts[slot] * 3 / 2 + 4);
             openBatches[slot] = batch;
             unsentBatches.add(batch);
             flush.runSoon();

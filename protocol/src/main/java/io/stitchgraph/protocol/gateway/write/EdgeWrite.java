@@ -37,6 +37,9 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
      */
     private static final int MAX_PAYMENT_EDGES = 16;
 
+    /** With this many payments in flight on one gateway, CPU time matters more than a round within the server. */
+    private static final int SATURATED_REQUEST_COUNT = 192;
+
     private final Services services;
     private final Appends appends;
     private final StepTimer<Components> timer;
@@ -94,15 +97,7 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
     }
 
     private void resolveEdges(EdgeList roundEdges) {
-        if (services.blocks().namesBlockedNode(edges)) {
-            BlockedEdgeWrite.continueWrite(
-                    services,
-                    this,
-                    edges,
-                    checkKeys,
-                    (rest, onResult) -> new EdgeWrite(services, appends, rest, checkKeys, onResult));
-            return;
-        }
+
         timer.startStep(TimedStep.LOOKUP);
         var round = new Resolution(services, this, roundEdges, at);
         resolution = round;
@@ -115,13 +110,22 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
                 round.markChecked(checkIndexes[position]);
             }
         }
-        round.start(isPayment);
+        round.start(isPayment, countConcurrentRequests() >= SATURATED_REQUEST_COUNT);
     }
 
     @Override
-    public void handleResolved() {
-        timer.startStep(TimedStep.COMMIT);
+    public boolean handleResolved() {
         Resolution round = getResolution();
+        if (round.createsBlockedNode()) {
+            BlockedEdgeWrite.continueWrite(
+                    services,
+                    this,
+                    edges,
+                    checkKeys,
+                    (rest, onResult) -> new EdgeWrite(services, appends, rest, checkKeys, onResult));
+            return false;
+        }
+        timer.startStep(TimedStep.COMMIT);
         if (check == null) {
             releaseItems(edges.size(), round.getPairCount());
         } else {
@@ -134,6 +138,7 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
         for (int part = 0; part < pendingPartCount; part++) {
             appends.addPart(shardId, this, part);
         }
+        return true;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.Services;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A summary needs its label first. A payment usually avoids that second round trip: a replica returns the summary
  * with the label if its server also hosts the component's home shard, and the source's summary is requested while the targets'
- * labels are still on their way. A saturated replica on this server is asked early only for a key of the check,
+ * labels are still on their way. A saturated server asks its own replicas early only for a key of the check,
  * because most edges need no summary.
  */
 final class Resolution implements Lookups.Listener {
@@ -27,8 +28,8 @@ final class Resolution implements Lookups.Listener {
     interface Owner {
         Request<?> getRequest();
 
-        /** The pairs can be built. */
-        void handleResolved();
+        /** The pairs can be built. Returns false if the write needs this resolution no more. */
+        boolean handleResolved();
 
         /** No lookup is pending any more. It follows handleResolved. */
         void handleLookupsDone();
@@ -67,6 +68,7 @@ final class Resolution implements Lookups.Listener {
 
     private int firstOwner = WriteKeys.NO_KEY;
     private boolean requestsSourceSummary;
+    private boolean isDiscarded;
     private int pendingLabelCount;
     private int pendingSummaryCount;
     private int pendingRequiredCount;
@@ -102,12 +104,12 @@ final class Resolution implements Lookups.Listener {
     }
 
     /** isPayment is true if a round trip costs more than the summaries that turn out to be unnecessary. */
-    void start(boolean isPayment) {
+    void start(boolean isPayment, boolean isSaturated) {
         Lookups lookups = services.lookups();
         for (int key = 0; key < keys.getEndpointCount(); key++) {
             if (keys.getKey(key) == key) {
                 long hash = keys.getHash(key);
-                boolean readsAhead = isPayment && lookups.shouldReadAhead(hash);
+                boolean readsAhead = isPayment && !(isSaturated && lookups.isLocal(hash));
                 requestsSourceSummary |= readsAhead;
                 pendingLabelCount++;
                 lookups.findNode(
@@ -138,6 +140,26 @@ final class Resolution implements Lookups.Listener {
             }
         }
         builder.addEdges(edges, fromEdge, toEdge, resolvedVersion);
+    }
+
+    /**
+     * Returns true if this server knows one of the absent keys as blocked. A blocked node never exists, so a key that has a
+     * label needs no test: if it was blocked after its lookup, the write expires.
+     */
+    boolean createsBlockedNode() {
+        if (pairCount == 0 || services.blocks().getList().isEmpty()) {
+            return false;
+        }
+        for (int key = 0; key < keys.getEndpointCount(); key++) {
+            if (keys.getKey(key) == key
+                    && getLabel(key) == Labels.NONE
+                    && services.blocks()
+                            .isBlocked(Arrays.copyOfRange(
+                                    keys.getArray(), keys.getOffset(key), keys.getOffset(key) + keys.getLength(key)))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the facts of key, with its summary if that has arrived. They count as old as the older of the two. */
@@ -178,6 +200,13 @@ final class Resolution implements Lookups.Listener {
     }
 
     @Override
+    public long prefetchState(int key) {
+        return facts[FIELD_COUNT * key]
+                + keys.getKey(key)
+                + (request.isDone() ? 0 : edges.getArray()[edges.getOffset(0)]);
+    }
+
+    @Override
     public void handleEarlySummary(int key, long label, Summary summary, long version) {
         setSummary(key, summary, version);
         setSummaryKey(key, key);
@@ -203,7 +232,7 @@ final class Resolution implements Lookups.Listener {
         if (hasFlag(key, IS_SUMMARY_REQUIRED)) {
             pendingRequiredCount--;
             notifyOwner();
-        } else if (pendingLabelCount == 0 && pendingSummaryCount == 0) {
+        } else if (pendingLabelCount == 0 && pendingSummaryCount == 0 && !isDiscarded) {
             owner.handleLookupsDone();
         }
     }
@@ -246,8 +275,8 @@ final class Resolution implements Lookups.Listener {
 
     private void notifyOwner() {
         if (pendingRequiredCount == 0) {
-            owner.handleResolved();
-            if (pendingSummaryCount == 0 && !request.isDone()) {
+            isDiscarded = !owner.handleResolved();
+            if (pendingSummaryCount == 0 && !isDiscarded && !request.isDone()) {
                 owner.handleLookupsDone();
             }
         }

@@ -94,8 +94,8 @@ class ResolutionTest {
             }
 
             @Override
-            public void handleResolved() {
-                events.add("resolved");
+            public boolean handleResolved() {
+                return events.add("resolved");
             }
 
             @Override
@@ -104,7 +104,7 @@ class ResolutionTest {
             }
         };
         var resolution = new Resolution(services, owner, createEdges(endpoints), Lookups.At.ANY_VERSION);
-        server.runTask(() -> resolution.start(/* isPayment= */ false));
+        server.runTask(() -> resolution.start(/* isPayment= */ false, /* isSaturated= */ false));
         return resolution;
     }
 
