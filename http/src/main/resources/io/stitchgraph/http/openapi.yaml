@@ -18,7 +18,7 @@ paths:
   /v1/edges:
     post:
       operationId: writeEdges
-      summary: Stores edges, atomically if they are at most 16, and optionally reads nodes at the resulting version. Needs the write role.
+      summary: Stores edges, atomically if they are at most 16, and optionally reads nodes at the resulting version. Needs the check or the write role.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
         - $ref: "#/components/parameters/allowPlaceholders"

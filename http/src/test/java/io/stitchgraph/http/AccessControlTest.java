@@ -3,12 +3,14 @@ package io.stitchgraph.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -29,7 +31,7 @@ class AccessControlTest {
         RawClient client = server.connect();
         assertThat(client.get("/v1/status", "Authorization: Bearer read-token").status())
                 .isEqualTo(200);
-        server.access.setTokenHashes(Map.of(Role.READ, List.of(AccessControl.hashToken("new".getBytes(UTF_8)))));
+        server.access.setTokenHashes(Map.of(Role.READ, List.of(TestServer.hashToken("new"))));
         assertThat(client.get("/v1/status", "Authorization: Bearer new").status())
                 .isEqualTo(200);
         client.get("/v1/status", "Authorization: Bearer read-token").assertError(401, "UNAUTHENTICATED");
@@ -147,6 +149,7 @@ class AccessControlTest {
         "Basic read-token,401,401,401",
         "Bearer unknown,401,401,401",
         "Bearer read-token,200,403,403",
+        "Bearer check-token,200,403,403",
         "bearer write-token,200,200,403",
         "Bearer admin-token,200,200,200"
     })
@@ -163,6 +166,77 @@ class AccessControlTest {
         assertThat(client.post("/v1/admin/bootstrap", "{}", header).status()).isEqualTo(adminStatus);
         assertThat(client.post("/v1/admin/force-verification", "{}", header).status())
                 .isEqualTo(adminStatus);
+    }
+
+    @Test
+    void limitsTheRoleCheckToWritesOfEdgesPointReadsAndSearches() throws IOException {
+        server = TestServer.startWithTokens(null);
+        List<String> permittedPaths = new ArrayList<>();
+        for (Route route : Route.values()) {
+            String head = RawClient.formatHead(route.method, route.path, "Authorization: Bearer check-token");
+            if (route.role != null && server.connect().exchange(head).status() != 403) {
+                permittedPaths.add(route.path);
+            }
+        }
+
+        assertThat(permittedPaths)
+                .containsExactlyInAnyOrder(
+                        "/v1/edges", "/v1/connected", "/v1/component", "/v1/components", "/v1/paths");
+    }
+
+    @Test
+    void grantsATokenTheRightsOfAllOfItsRoles() throws IOException {
+        server = TestServer.startWithTokens(null);
+        List<String> entries = List.of(TestServer.hashToken("both"));
+        server.access.setTokenHashes(Map.of(Role.READ, entries, Role.CHECK, entries));
+        RawClient client = server.connect();
+        String header = "Authorization: Bearer both";
+
+        assertThat(client.get("/v1/status", header).status()).isEqualTo(200);
+        assertThat(client.post("/v1/edges", "{'edges':[{'source':'a','target':'b'}]}", header)
+                        .status())
+                .isEqualTo(200);
+        client.post("/v1/bans", BAN, header).assertError(403, "PERMISSION_DENIED");
+    }
+
+    @Test
+    void logsWhoBansAndExportsWithoutTheKeys() throws Exception {
+        server = TestServer.startWithTokens(null);
+        String readHash = TestServer.hashToken("reader");
+        server.access.setTokenHashes(Map.of(
+                Role.WRITE, List.of(TestServer.hashToken("writer") + " analysts"), Role.READ, List.of(readHash)));
+        String ban = "{'nodes':['account:secret'],'banned':true}";
+        var log = new ByteArrayOutputStream();
+        PrintStream standardError = System.err;
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try {
+            server.connect().post("/v1/bans", ban, "Authorization: Bearer writer", "X-Request-Id: case-1");
+            server.connect().post("/v1/bans", ban, "Authorization: Bearer reader");
+            server.connect().get("/v1/component?node=account:secret", "Authorization: Bearer reader");
+            server.connect().get("/v1/export", "Authorization: Bearer reader");
+            server.service.isHolding = true;
+            RawClient leavingClient = server.connect();
+            String body = ban.replace('\'', '"');
+            leavingClient.send(RawClient.formatPostHead(
+                            "/v1/bans", body.length(), "Authorization: Bearer writer", "X-Request-Id: gone")
+                    + body);
+            Runnable completion = server.takeHeldCallback();
+            leavingClient.socket.close();
+            Thread.sleep(100);
+            completion.run();
+            TestServer.waitUntil(() -> log.toString(UTF_8).split("Audit: ", -1).length == 5);
+        } finally {
+            System.setErr(standardError);
+        }
+
+        String readerName = "token=read-" + readHash.substring(0, 8);
+        assertThat(log.toString(UTF_8))
+                .contains(
+                        "token=analysts id=case-1 method=POST path=/v1/bans result=OK banned=true nodeCount=1 version=")
+                .containsPattern("token=analysts id=gone .* version=")
+                .containsPattern(readerName + " .* path=/v1/bans result=PERMISSION_DENIED")
+                .containsPattern(readerName + " .* path=/v1/export result=OK")
+                .doesNotContain("secret");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.stitchgraph.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,7 +9,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
-import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.Role;
 import io.stitchgraph.protocol.api.BanRequest;
@@ -200,6 +198,17 @@ class GrpcStreamTest {
     }
 
     @Test
+    void letsTheRoleCheckWriteEdgesButNoBans() throws Exception {
+        server = TestServer.startWithTokens(null);
+        GrpcClient checkout = openStream("check-token");
+        var ban = Request.newBuilder();
+        ban.getWriteBansBuilder().addNodes(ByteString.copyFromUtf8("a")).setBanned(true);
+
+        assertThat(checkout.execute(createWrite(1, "b")).hasEdgesWritten()).isTrue();
+        assertThat(checkout.execute(ban).getError().getCode()).isEqualTo("PERMISSION_DENIED");
+    }
+
+    @Test
     void enforcesTokensAndEndsStreamOfRemovedToken() throws Exception {
         server.close();
         server = TestServer.startWithTokens(null);
@@ -214,8 +223,7 @@ class GrpcStreamTest {
         GrpcClient writer = openStream("write-token");
         GrpcClient admin = openStream("admin-token");
 
-        server.access.setTokenHashes(
-                Map.of(Role.ADMIN, List.of(AccessControl.hashToken("admin-token".getBytes(UTF_8)))));
+        server.access.setTokenHashes(Map.of(Role.ADMIN, List.of(TestServer.hashToken("admin-token"))));
         writer.send(1, createWrite(1, "b"));
         assertThat(writer.awaitStatus().getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);
         assertThat(reader.awaitStatus().getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);

@@ -28,6 +28,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -52,7 +53,7 @@ final class TestServer implements AutoCloseable {
         this(DEFAULT_LIMITS, null, null);
     }
 
-    TestServer(Limits limits, Map<Role, List<byte[]>> tokenHashes, SslContext sslContext) {
+    TestServer(Limits limits, Map<Role, List<String>> tokenHashes, SslContext sslContext) {
         if (tokenHashes != null) {
             access.setTokenHashes(tokenHashes);
         }
@@ -72,16 +73,17 @@ final class TestServer implements AutoCloseable {
         }
     }
 
-    /** Returns a server whose tokens are read-token, write-token and admin-token. */
+    /** Returns a server whose tokens are read-token, check-token, write-token and admin-token. */
     static TestServer startWithTokens(SslContext sslContext) {
-        Map<Role, List<byte[]>> hashes = new EnumMap<>(Role.class);
+        Map<Role, List<String>> hashes = new EnumMap<>(Role.class);
         for (Role role : Role.values()) {
-            hashes.put(
-                    role,
-                    List.of(AccessControl.hashToken(
-                            (role.name().toLowerCase(Locale.ROOT) + "-token").getBytes(UTF_8))));
+            hashes.put(role, List.of(hashToken(role.name().toLowerCase(Locale.ROOT) + "-token")));
         }
         return new TestServer(DEFAULT_LIMITS, hashes, sslContext);
+    }
+
+    static String hashToken(String token) {
+        return HexFormat.of().formatHex(AccessControl.hashToken(token.getBytes(UTF_8)));
     }
 
     int getPort() {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.admission.AccessState.CertificateExpiry;
-import io.stitchgraph.http.request.Role;
 import io.stitchgraph.server.ServerSecurity.PemFiles;
 import io.stitchgraph.server.network.PeerTls;
 import java.io.IOException;
@@ -13,10 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +51,7 @@ final class SecurityReloader {
         files = PemFiles.read(configFile, configured);
         security =
                 ServerSecurity.load(files, config.clusterId(), config.server().id());
-        publishTokens();
+        access.setTokenHashes(configured.tokenHashes());
         publishCertificates();
     }
 
@@ -108,7 +103,7 @@ final class SecurityReloader {
         configBytes = newBytes;
         configured = newSecurity;
         if (haveTokensChanged) {
-            publishTokens();
+            access.setTokenHashes(configured.tokenHashes());
             LOGGER.info("reloaded the token hashes from {}", configFile);
         }
     }
@@ -131,15 +126,6 @@ final class SecurityReloader {
         LOGGER.info(
                 "reloaded the certificates; the first expires at {}",
                 security.expiry().time());
-    }
-
-    private void publishTokens() {
-        Map<Role, List<byte[]>> tokenHashes = new EnumMap<>(Role.class);
-        configured
-                .tokenHashes()
-                .forEach((role, hashes) -> tokenHashes.put(
-                        role, hashes.stream().map(HexFormat.of()::parseHex).toList()));
-        access.setTokenHashes(tokenHashes);
     }
 
     private void publishCertificates() {

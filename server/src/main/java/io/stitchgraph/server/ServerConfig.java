@@ -2,6 +2,7 @@ package io.stitchgraph.server;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.stitchgraph.http.admission.Token;
 import io.stitchgraph.http.request.Role;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
@@ -35,7 +36,7 @@ public record ServerConfig(
     public static final int MAX_SHARD_COUNT = ServerStatus.ROOT_GROUP_ID;
 
     /**
-     * PEM files, and the hexadecimal SHA-256 hashes of the tokens.
+     * PEM files, and each role's entries in the form of {@link Token}.
      *
      * @param caFile the certificate authorities that other servers' certificates must come from
      */
@@ -47,11 +48,9 @@ public record ServerConfig(
             String httpKeyFile,
             Map<Role, List<String>> tokenHashes) {
         public Security {
-            require(
-                    tokenHashes.values().stream()
-                            .flatMap(List::stream)
-                            .allMatch(hash -> hash.matches("\\p{XDigit}{64}")),
-                    "each of tokenHashes must be a SHA-256 hash of 64 hexadecimal digits");
+            tokenHashes.forEach((role, entries) -> entries.forEach(entry -> {
+                var _ = new Token(role, entry);
+            }));
         }
     }
 

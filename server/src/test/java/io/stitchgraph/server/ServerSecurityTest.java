@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.stitchgraph.http.admission.AccessSettings;
 import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.request.Role;
 import io.stitchgraph.server.network.PeerTls;
@@ -20,7 +21,6 @@ import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,8 +140,8 @@ class ServerSecurityTest {
         Files.writeString(path.resolve("server.pem"), renewed.certificatePem());
         writeConfig("new");
         reloader.reloadFiles(listener);
-        assertThat(access.getTokenHashes().get(Role.READ))
-                .containsExactly(HexFormat.of().parseHex(Tokens.hashToken("new")));
+        assertThat(AccessSettings.create(access, List.of()).tokenHashes().get(Role.READ))
+                .containsExactly(Tokens.hashToken("new"));
         assertThat(access.getSslContext()).isSameAs(oldContext);
         assertThat(access.getCertificateExpiry().time()).isBefore(Instant.now().plus(Duration.ofDays(1)));
 
@@ -149,7 +149,7 @@ class ServerSecurityTest {
         Files.writeString(path.resolve("config.json"), "{");
         reloader.reloadFiles(listener);
         reloader.reloadFiles(listener);
-        assertThat(access.getTokenHashes().get(Role.READ)).hasSize(1);
+        assertThat(access.getTokens()).hasSize(1);
         assertThat(access.getSslContext()).isNotSameAs(oldContext);
         assertThat(access.getCertificateExpiry().time()).isAfter(Instant.now().plus(Duration.ofDays(89)));
 

@@ -1,6 +1,7 @@
 package io.stitchgraph.http.admission;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.util.NetUtil;
 import io.stitchgraph.http.request.ApiError;
@@ -10,10 +11,9 @@ import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,17 +34,11 @@ public final class AccessControl {
         originPrefix = state.getSslContext() == null ? "http://" : "https://";
     }
 
-    /** Throws a 401, a 403 or a 503 unless the request is permitted. requiredRole is null for a public route. */
-    public void checkAccess(RequestHead head, @Nullable Role requiredRole, boolean isLoopback) {
-        boolean isReadinessProbe = requiredRole == null && Route.findByTarget(head.target()) == Route.READY;
-        if (requiredRole != null || isReadinessProbe) {
+    /** Throws a 503 if route is the readiness probe, and this server must get no calls. */
+    public void checkPublicAccess(Route route) {
+        if (route == Route.READY) {
             checkRemoval();
-        }
-        if (isReadinessProbe) {
             checkCertificateExpiry();
-        }
-        if (requiredRole != null) {
-            checkRole(findRole(head, isLoopback, state.getTokenHashes()), requiredRole);
         }
     }
 
@@ -55,21 +49,6 @@ public final class AccessControl {
         }
     }
 
-    private Role findRole(RequestHead head, boolean isLoopback, @Nullable Map<Role, List<byte[]>> tokenHashes) {
-        if (tokenHashes == null) {
-            checkSameOrigin(head, isLoopback);
-            return Role.ADMIN;
-        }
-        return authenticate(head.authorization(), tokenHashes);
-    }
-
-    private static void checkRole(Role role, Role requiredRole) {
-        if (role.compareTo(requiredRole) < 0) {
-            throw createDenial("this call needs a token with the role " + formatRole(requiredRole)
-                    + ", and the given token has the role " + formatRole(role));
-        }
-    }
-
     private void checkCertificateExpiry() {
         String expiry = state.describeExpiredCertificate();
         if (expiry != null) {
@@ -77,25 +56,24 @@ public final class AccessControl {
         }
     }
 
-    private static Role authenticate(@Nullable String authorization, Map<Role, List<byte[]>> tokenHashes) {
+    /** Returns the entries of the bearer token, in the order of their roles. */
+    private static List<Token> findEntries(@Nullable String authorization, List<Token> tokens) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             throw new ApiException(ApiError.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is required");
         }
         // The head has one char for each byte, so ISO-8859-1 restores the bytes that the client sent.
         byte[] hash =
                 hashToken(authorization.substring(BEARER_PREFIX.length()).trim().getBytes(ISO_8859_1));
-        Role grantedRole = null;
-        for (Role role : Role.values()) {
-            for (byte[] knownHash : tokenHashes.getOrDefault(role, List.of())) {
-                if (MessageDigest.isEqual(hash, knownHash)) {
-                    grantedRole = role;
-                }
+        List<Token> entries = new ArrayList<>(1);
+        for (Token token : tokens) {
+            if (token.hasHash(hash)) {
+                entries.add(token);
             }
         }
-        if (grantedRole == null) {
+        if (entries.isEmpty()) {
             throw new ApiException(ApiError.UNAUTHENTICATED, "the bearer token is not valid for this cluster");
         }
-        return grantedRole;
+        return entries;
     }
 
     public static byte[] hashToken(byte[] token) {
@@ -137,32 +115,53 @@ public final class AccessControl {
         return new ApiException(ApiError.PERMISSION_DENIED, message);
     }
 
-    /** The access of one stream. Its token is hashed again only when the tokens change. Owned by one thread. */
+    /** The access of one request or stream. Its token is hashed again only when the tokens change. Owned by one thread. */
     public final class Session {
         private final RequestHead head;
         private final boolean isLoopback;
-        private @Nullable Map<Role, List<byte[]>> checkedHashes;
-        private @Nullable Role role;
+        private @Nullable List<Token> checkedTokens;
+
+        /** Null until the client is authenticated, and empty if the server needs no token. */
+        private @Nullable List<Token> entries;
 
         public Session(RequestHead head, boolean isLoopback) {
             this.head = head;
             this.isLoopback = isLoopback;
         }
 
-        /** Throws the refusal unless the client has a role now. */
-        @SuppressWarnings("ReferenceEquality") // AccessState replaces the map at each change.
+        /** Throws a 401, a 403 or a 503 unless the client has a role now. */
+        @SuppressWarnings("ReferenceEquality") // AccessState replaces the list at each change.
         public void authenticate() {
             checkRemoval();
-            Map<Role, List<byte[]>> tokenHashes = state.getTokenHashes();
-            if (role == null || tokenHashes != checkedHashes) {
-                role = findRole(head, isLoopback, tokenHashes);
-                checkedHashes = tokenHashes;
+            List<Token> tokens = state.getTokens();
+            if (entries == null || tokens != checkedTokens) {
+                if (tokens == null) {
+                    checkSameOrigin(head, isLoopback);
+                }
+                entries = tokens == null ? List.of() : findEntries(head.authorization(), tokens);
+                checkedTokens = tokens;
             }
         }
 
-        /** Call it after {@link #authenticate} has succeeded. */
-        public void checkRole(Role requiredRole) {
-            AccessControl.checkRole(Objects.requireNonNull(role), requiredRole);
+        /** Returns the name of the client's token, or "none". Call it after {@link #authenticate} has succeeded. */
+        public String getTokenName() {
+            return requireNonNull(entries).isEmpty()
+                    ? "none"
+                    : entries.getLast().getName();
+        }
+
+        /** Throws a 403 unless the client may call route. Call it after {@link #authenticate} has succeeded. */
+        public void checkRoute(Route route) {
+            for (int index = 0; index < requireNonNull(entries).size(); index++) {
+                if (route.permitsRole(entries.get(index).getRole())) {
+                    return;
+                }
+            }
+            if (!entries.isEmpty()) {
+                throw createDenial("this call needs a token with the role " + formatRole(requireNonNull(route.role))
+                        + ", and the given token has the role "
+                        + formatRole(entries.getLast().getRole()));
+            }
         }
     }
 }

@@ -6,7 +6,6 @@ import io.stitchgraph.http.request.Role;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.EnumMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -14,18 +13,19 @@ import java.util.TreeSet;
 /**
  * The settings in use that decide which requests a server accepts. Each server reads its own, and all must be equal.
  *
- * @param tokenHashes the sorted hexadecimal hashes of each role; empty without tokens
+ * @param tokenHashes the sorted entries of each role; empty without tokens
  */
 public record AccessSettings(Map<Role, List<String>> tokenHashes, List<String> placeholderIds) {
     public static AccessSettings create(AccessState access, Collection<String> placeholderIds) {
         Map<Role, List<String>> tokenHashes = new EnumMap<>(Role.class);
-        Map<Role, List<byte[]>> binaryHashes = access.getTokenHashes();
-        if (binaryHashes != null) {
+        List<Token> tokens = access.getTokens();
+        if (tokens != null) {
             for (Role role : Role.values()) {
                 tokenHashes.put(
                         role,
-                        binaryHashes.getOrDefault(role, List.of()).stream()
-                                .map(HexFormat.of()::formatHex)
+                        tokens.stream()
+                                .filter(token -> token.getRole() == role)
+                                .map(Token::formatEntry)
                                 .distinct()
                                 .sorted()
                                 .toList());

@@ -3,6 +3,7 @@ package io.stitchgraph.http.admission;
 import io.netty.handler.ssl.SslContext;
 import io.stitchgraph.http.request.Role;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ public final class AccessState {
 
     private volatile @Nullable SslContext sslContext;
     private volatile @Nullable CertificateExpiry certificateExpiry;
-    private volatile @Nullable Map<Role, List<byte[]>> tokenHashes;
+    private volatile @Nullable List<Token> tokens;
     private volatile @Nullable String removalReason;
 
     /** Applies to later connections. */
@@ -29,9 +30,11 @@ public final class AccessState {
         certificateExpiry = expiry;
     }
 
-    /** Takes the SHA-256 hashes of the tokens' UTF-8 bytes. Applies to later requests, also on open connections. */
-    public void setTokenHashes(Map<Role, List<byte[]>> newHashes) {
-        tokenHashes = Map.copyOf(newHashes);
+    /** Takes the entries of each role, as {@link Token} parses them. Applies to later requests, also on open connections. */
+    public void setTokenHashes(Map<Role, List<String>> entries) {
+        tokens = Arrays.stream(Role.values())
+                .flatMap(role -> entries.getOrDefault(role, List.of()).stream().map(entry -> new Token(role, entry)))
+                .toList();
     }
 
     /** Makes the listener refuse the API and the readiness probe for good. */
@@ -55,8 +58,9 @@ public final class AccessState {
         return certificateExpiry;
     }
 
-    public @Nullable Map<Role, List<byte[]>> getTokenHashes() {
-        return tokenHashes;
+    /** Returns them in the order of their roles, or null if the server needs no token. */
+    public @Nullable List<Token> getTokens() {
+        return tokens;
     }
 
     @Nullable

@@ -3,6 +3,7 @@ package io.stitchgraph.http.call;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.admission.Admission;
 import io.stitchgraph.http.admission.CheckQueue;
 import io.stitchgraph.http.metrics.RequestTrace;
@@ -48,6 +49,7 @@ public abstract class ApiCall {
 
     private @Nullable ApiError error;
     private @Nullable Check check;
+    private @Nullable AuditLine auditLine;
 
     public ApiCall(ThreadContext context) {
         this.context = context;
@@ -104,6 +106,21 @@ public abstract class ApiCall {
         } catch (ApiException refusal) {
             content.release();
             throw refusal;
+        }
+    }
+
+    /** Throws a 403 unless session, which is authenticated, may call the route. A denied call is audited too. */
+    protected final void authorizeCall(AccessControl.Session session) {
+        if (requireNonNull(route).isAudited()) {
+            auditLine = new AuditLine(route, session.getTokenName());
+        }
+        session.checkRoute(route);
+    }
+
+    /** Does nothing unless the route is audited. value must not contain a key or any other text of the request. */
+    public final void addAuditField(String name, Object value) {
+        if (auditLine != null) {
+            auditLine.addField(name, value);
         }
     }
 
@@ -198,6 +215,9 @@ public abstract class ApiCall {
         releaseResources();
         long durationNanos = trace.startStep(RequestTrace.Step.SEND, nowNanos);
         context.statistics().recordRequest(route, error, durationNanos);
+        if (auditLine != null) {
+            auditLine.write(getRequestId(), error, context.workers());
+        }
         if (durationNanos >= SlowRequestLog.THRESHOLD_NANOS && route != null && route != Route.EXPORT) {
             boolean isBulk = route.isBulkRead() || getBodyBytes() > MAX_INLINE_BODY_BYTES;
             if (!isBulk || durationNanos >= SlowRequestLog.BULK_THRESHOLD_NANOS) {

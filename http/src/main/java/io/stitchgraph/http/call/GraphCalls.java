@@ -78,6 +78,8 @@ public final class GraphCalls {
 
     public void writeBans(
             ApiCall call, GraphRequests.BanWrite write, boolean allowPlaceholders, Consumer<BanResult> handler) {
+        call.addAuditField("banned", write.banned());
+        call.addAuditField("nodeCount", write.keys().size());
         if (allowPlaceholders) {
             submitBans(call, write, handler);
         } else if (write.banned()) {
@@ -97,6 +99,7 @@ public final class GraphCalls {
         var request = new BanRequest(write.keys(), write.banned(), write.basedOnVersion(), write.idempotencyKey());
         call.<BanResult>callService(
                 callback -> service.writeBans(request, call.getRemainingMillis(), callback), result -> {
+                    call.addAuditField("version", result.version());
                     if (!result.blockedKeys().isEmpty()
                             && result.blockedKeys().size()
                                     == write.keys().stream()

@@ -8,7 +8,6 @@ import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.LoadRequests;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.RemovalRequests;
-import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.Callback;
@@ -106,12 +105,13 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
     }
 
     void startRemoval(Query query, Exchange exchange) {
-        exchange.parseBody(
-                RemovalRequests::parseRemoval,
-                removal -> callForAcceptance(
-                        exchange,
-                        callback -> service.startRemoval(
-                                removal.requestId(), removal.content(), query.getTimeoutMillis(), callback)));
+        exchange.parseBody(RemovalRequests::parseRemoval, removal -> {
+            exchange.addAuditField("dryRun", removal.content().isDryRun());
+            callForAcceptance(
+                    exchange,
+                    callback -> service.startRemoval(
+                            removal.requestId(), removal.content(), query.getTimeoutMillis(), callback));
+        });
     }
 
     void unblockNodes(Query query, Exchange exchange) {
@@ -164,7 +164,7 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                                 .record()
                                 .getKind();
                         if (kind != OperationKind.LOAD && kind != OperationKind.AUDIT) {
-                            exchange.requireRole(Role.ADMIN);
+                            exchange.requireAccess(Route.REMOVALS);
                         }
                         callForStatus(
                                 exchange,
@@ -176,7 +176,10 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
     }
 
     private static void callForAcceptance(Exchange exchange, Consumer<Callback<OperationStatus>> call) {
-        exchange.callService(call, status -> exchange.respondAccepted(json -> writeStatusFields(json, status)));
+        exchange.callService(call, status -> {
+            exchange.addAuditField("operationId", status.record().formatPublicId());
+            exchange.respondAccepted(json -> writeStatusFields(json, status));
+        });
     }
 
     private static OperationStatus requireOperation(String operationId, Optional<OperationStatus> status) {
@@ -190,6 +193,7 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
     }
 
     private static void respondWithStatus(Exchange exchange, OperationStatus status) {
+        exchange.addAuditField("operationId", status.record().formatPublicId());
         exchange.respondWithFields(1 + status.record().parts().size(), json -> writeStatusFields(json, status));
     }
 

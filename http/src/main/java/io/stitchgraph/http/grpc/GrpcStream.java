@@ -10,7 +10,6 @@ import io.stitchgraph.http.call.ThreadContext;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.Limits;
-import io.stitchgraph.http.request.Role;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,13 +95,13 @@ final class GrpcStream {
         }
     }
 
-    /** Throws the refusal unless a call that needs role may start. */
-    void checkAccess(Role role) {
+    /** Returns the client's access, or throws the refusal if no call may start. */
+    AccessControl.Session getValidSession() {
         revalidateSession();
         if (refusal != null) {
             throw refusal;
         }
-        session.checkRole(role);
+        return session;
     }
 
     private void revalidateSession() {

@@ -108,7 +108,7 @@ final class StreamCall extends ApiCall {
             case Request.FIND_PATH_FIELD_NUMBER -> Route.PATHS;
             default -> throw ApiException.createInvalidArgument("call is required");
         };
-        stream.checkAccess(requireNonNull(route.role));
+        authorizeCall(stream.getValidSession());
         admitCall(() -> startCall(request));
     }
 

@@ -103,6 +103,23 @@ public enum Route {
         return path.equals(LIVE.path) || path.equals(METRICS.path);
     }
 
+    public boolean permitsRole(Role givenRole) {
+        if (role == null) {
+            return true;
+        }
+        return givenRole == Role.CHECK
+                ? this == EDGES || this == CONNECTED || this == COMPONENT || this == COMPONENTS || this == PATHS
+                : givenRole.compareTo(role) >= 0;
+    }
+
+    /** Returns whether each call leaves a line with its token's name in the log. */
+    public boolean isAudited() {
+        return switch (this) {
+            case BANS, EXPORT, START_LOAD, CANCEL_OPERATION, BEGIN_RESTORE, ADD_RESTORE_BLOCKS -> true;
+            default -> role == Role.ADMIN;
+        };
+    }
+
     /** Returns the value of the Allow header. HAProxy sends its probes with OPTIONS by default. */
     public String formatAllowedMethods() {
         return Stream.of(method, "HEAD", "OPTIONS").filter(this::allowsMethod).collect(Collectors.joining(", "));

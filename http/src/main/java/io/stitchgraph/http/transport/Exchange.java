@@ -18,7 +18,6 @@ import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.RequestBody;
 import io.stitchgraph.http.request.RequestHead;
-import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -77,9 +76,13 @@ public final class Exchange extends ApiCall {
         if (!route.allowsMethod(head.method())) {
             throw new ApiException(ApiError.METHOD_NOT_ALLOWED, "the method of " + route.path + " is " + route.method);
         }
-        context.accessControl().checkAccess(head, route.role, isLoopback);
-        if (route.role != null && (route == Route.EXPORT || contentLength > 0 || head.isChunked())) {
-            session = context.accessControl().new Session(head, isLoopback);
+        if (route.role == null) {
+            context.accessControl().checkPublicAccess(route);
+        } else {
+            var newSession = context.accessControl().new Session(head, isLoopback);
+            newSession.authenticate();
+            authorizeCall(newSession);
+            session = route == Route.EXPORT || contentLength > 0 || head.isChunked() ? newSession : null;
         }
         if (contentLength > Limits.MAX_BODY_BYTES) {
             throw createPayloadTooLarge();
@@ -239,9 +242,9 @@ public final class Exchange extends ApiCall {
         });
     }
 
-    /** Throws a 403 unless the token of this request, which must have a body, has role. */
-    public void requireRole(Role role) {
-        requireNonNull(session).checkRole(role);
+    /** Throws a 403 unless the token of this request, which must have a body, may also call otherRoute. */
+    public void requireAccess(Route otherRoute) {
+        requireNonNull(session).checkRoute(otherRoute);
     }
 
     @Override
@@ -277,7 +280,7 @@ public final class Exchange extends ApiCall {
     public void recheckAccess() {
         if (session != null) {
             session.authenticate();
-            session.checkRole(requireNonNull(requireNonNull(route).role));
+            session.checkRoute(requireNonNull(route));
         }
     }
 
