@@ -23,12 +23,23 @@ final class FrameCounts {
     private final Map<String, Double> countsByType = new TreeMap<>();
     private final Map<Long, String> typesByCallId = new HashMap<>();
 
+    private long messageCount;
+
+    /** Does not count the stamp that begins each frame. */
+    long getMessageCount() {
+        return messageCount;
+    }
+
     void addFrame(byte[] frame) {
         var reader = new ByteReader(frame);
         reader.readByte(); // The wire version.
         Set<String> types = new TreeSet<>();
         while (reader.hasRemaining()) {
-            addType(MessageCodec.decode(reader, Message.class), types);
+            Message message = MessageCodec.decode(reader, Message.class);
+            if (!(message instanceof RecoveryEpochsMessage.Stamp)) {
+                messageCount++;
+                addType(message, types);
+            }
         }
         types.forEach(type -> countsByType.merge(type, 1.0 / types.size(), Double::sum));
     }
@@ -50,7 +61,6 @@ final class FrameCounts {
                 types.add(type);
             }
             case CallResponse response -> types.add(typesByCallId.getOrDefault(response.callId(), "Call") + "Response");
-            case RecoveryEpochsMessage.Stamp _ -> {}
             case StreamMessage.Forward forward -> addType(forward.command(), types);
             case Message.Replication replication -> addRaftType(replication, types);
             default -> types.add(message.getClass().getSimpleName());

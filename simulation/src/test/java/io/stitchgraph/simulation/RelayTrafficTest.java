@@ -14,7 +14,7 @@ final class RelayTrafficTest {
 
         // 8,000 queries and votes a second, and the root leader's own share of the gateways' work.
         assertThat((double) high.rootLeaderRate()).isLessThan(16_000 + high.meanRate());
-        // The load has risen: each further query adds a lookup and its response.
-        assertThat(high.totalRate() - low.totalRate()).isGreaterThan(2 * (40_000 - 10_000));
+        // The load has risen: each further query adds a lookup and its response. Paced links merge their frames.
+        assertThat(high.messageRate() - low.messageRate()).isGreaterThan(2 * (40_000 - 10_000));
     }
 }

@@ -61,8 +61,8 @@ public final class TrafficMeter {
     private List<Integer> gatewayIds;
     private long position;
 
-    /** Rates are frames per second, and those of one server count both directions. */
-    record Traffic(double totalRate, double meanRate, long rootLeaderRate, long firstRelayRate) {}
+    /** Rates other than messageRate are frames per second, and those of one server count both directions. */
+    record Traffic(double totalRate, double meanRate, long rootLeaderRate, long firstRelayRate, long messageRate) {}
 
     /** Starts the cluster and preloads it. */
     TrafficMeter(int serverCount) {
@@ -152,7 +152,12 @@ public final class TrafficMeter {
                 .toArray();
         double rateSum = (double) Arrays.stream(rates).sum();
         int rootLeaderId = cluster.findLeaderId(Placement.ROOT).orElseThrow();
-        return new Traffic(rateSum / 2, rateSum / serverCount, rates[rootLeaderId], rates[0]);
+        return new Traffic(
+                rateSum / 2,
+                rateSum / serverCount,
+                rates[rootLeaderId],
+                rates[0],
+                frameTypes.getMessageCount() * 1000 / duration.toMillis());
     }
 
     private void scheduleArrivals(double rate, long endNanos, Runnable sender) {
