@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
         modelTransformer = BenchCommand.OptionalUrl.class,
         description = {
             "Measure a cluster under mixed load, and check every answer.",
-            "It writes a synthetic graph, and edges cannot be removed: use a test cluster."
+            "It writes a synthetic graph: use a test cluster."
         })
 public final class BenchCommand implements Callable<Integer> {
     /** Lets --cluster take the place of --url. */

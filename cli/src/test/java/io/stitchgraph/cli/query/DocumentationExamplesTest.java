@@ -72,6 +72,7 @@ class DocumentationExamplesTest {
                 "docs/cli.md",
                 "docs/import.md",
                 "docs/backup.md",
+                "docs/removal.md",
                 "docs/streaming.md")) {
             if (Files.exists(ROOT.resolve(page))) {
                 examples.addAll(extractExamples(page));

@@ -1,0 +1,211 @@
+package io.stitchgraph.cli.importer;
+
+import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
+import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.cluster.TestPorts;
+import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.ComponentExportReader;
+import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands for removals, blocks and exports, against clusters of real processes. */
+@Timeout(300)
+class RemovalClusterIT extends RestoreTestBase {
+    private static final String JUNK = "address:junk";
+
+    @Test
+    void exportsNothingOfRemovedNodesAndRestoresTheSameGraphWithItsBlocks() throws Exception {
+        client.writeEdges(IntStream.range(0, 60)
+                .mapToObj(index -> new Edge("account:" + index, index < 40 ? JUNK : "card:" + index % 3))
+                .toList());
+        client.writeEdges(List.of(
+                new Edge("account:1", "card:1"),
+                new Edge("customer:gone", "card:2"),
+                new Edge("account:2", "device:2")));
+        client.writeBans(List.of(JUNK, "customer:gone", "account:3", "account:41"), true);
+        long bannedVersion = client.readVersion();
+
+        runSuccessfully(cluster, "remove", "nodes", JUNK, "--block", "--yes");
+        runSuccessfully(cluster, "remove", "nodes", "--file", writeFile(List.of("node", "customer:gone")), "--yes");
+        runSuccessfully(
+                cluster, "remove", "edges", writeFile(List.of("account:2,device:2", "account:1,card:1")), "--yes");
+        long addedVersion = client.writeEdges(List.of(new Edge("account:1", "card:1")));
+        Path backup = directory.resolve("backup.jsonl");
+        runSuccessfully(cluster, "export", "--output", backup.toString());
+
+        assertThat(Files.readString(backup))
+                .doesNotContain(JUNK, "customer:gone")
+                .contains("\"blockCount\":1", "\"target\":\"card:1\",\"type\":\"link\",\"version\":" + addedVersion);
+        assertThat(client.readComponent(JUNK, ReadMode.pinned(bannedVersion))
+                        .component()
+                        .banned())
+                .isTrue();
+        runSuccessfully(cluster, "audit");
+        LocalCluster copy = LocalCluster.start(directory.resolve("other"), 3, 3, TestPorts.reserveRange());
+        try (var copyClient =
+                new StitchgraphClient(new ClientOptions(copy.getUrls()).setTimeout(Duration.ofSeconds(60)))) {
+            runSuccessfully(copy, "import", backup.toString());
+
+            assertThat(ClusterCommands.readEdges(copyClient)).hasSize(21).isEqualTo(readEdges());
+            assertThat(readPartition(copyClient))
+                    .contains(Set.of("account:3 banned"), Set.of("device:2"))
+                    .isEqualTo(readPartition(client));
+            assertThat(writeJunkEdge(copyClient)).containsExactly(1);
+            assertThat(runSuccessfully(copy, "unblock", JUNK, "customer:gone").output())
+                    .contains("unblocked 1 node", "1 node had no block");
+            assertThat(writeJunkEdge(copyClient)).isEmpty();
+        } finally {
+            copy.delete();
+        }
+    }
+
+    @Test
+    void mergesOnlyTheBlocksOfAbsentNodes() throws Exception {
+        runSuccessfully(cluster, "remove", "nodes", JUNK, "card:present", "--block", "--yes");
+        String backup = directory.resolve("backup.jsonl").toString();
+        runSuccessfully(cluster, "export", "--output", backup);
+        client.unblockNodes(List.of(JUNK, "card:present"));
+        client.writeEdges(List.of(new Edge("account:1", "card:present")));
+
+        assertThat(runSuccessfully(cluster, "import", "--merge", backup).error())
+                .contains("not blocked: card:present")
+                .doesNotContain(JUNK);
+
+        assertThat(writeJunkEdge(client)).containsExactly(1);
+        assertThat(client.writeEdgesSkippingInvalid(List.of(new Edge("account:2", "card:present")), List.of())
+                        .skippedEdges())
+                .isEmpty();
+        List<String> withoutOneBlock = Files.readAllLines(Path.of(backup)).subList(1, 3);
+        assertThat(runImport("--merge", writeFile(withoutOneBlock)).error())
+                .contains("it has 1 blocks, but blockCount=2");
+    }
+
+    @Test
+    void skipsBlockedNodesInImportsAndBans() throws Exception {
+        runSuccessfully(cluster, "remove", "nodes", JUNK, "--block", "--yes");
+        String edges = writeFile(List.of("account:1,card:1", "account:1," + JUNK));
+
+        assertThat(runSuccessfully(cluster, "import", edges).error()).contains("skipped 1 edge");
+        assertThat(runSuccessfully(cluster, "import", "--bulk", edges).error()).contains("skipped 1 edge");
+        assertThat(runSuccessfully(cluster, "import", "--bans", writeFile(List.of("node", JUNK)))
+                        .error())
+                .contains("skipped the ban of " + JUNK);
+        assertThat(client.changeBans(List.of("account:1", JUNK), true).blockedNodes())
+                .containsExactly(JUNK);
+        assertThatThrownBy(() -> client.changeBans(List.of(JUNK, JUNK), true))
+                .hasMessageContaining("only blocked nodes");
+        assertThat(client.writeEdgesSkippingInvalid(
+                                List.of(
+                                        new Edge("account:1", "address:a\nb"),
+                                        new Edge("account:1", JUNK),
+                                        new Edge("account:1", "x".repeat(300))),
+                                List.of("account:1"))
+                        .skippedEdges())
+                .containsExactly(0, 1, 2);
+        assertThat(client.writeEdgesSkippingInvalid(List.of(new Edge("account:1", "address:\ud800")), List.of())
+                        .skippedEdges())
+                .containsExactly(0);
+
+        assertThat(readPartition(client)).containsExactly(Set.of("account:1 banned", "card:1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--bulk", "--no-discovery", "--stream"})
+    void printsTheCommandThatUndoesAnImport(String option) throws Exception {
+        client.writeEdges(List.of(new Edge("account:1", "card:1")));
+        Set<Set<String>> expectedPartition = readPartition(client);
+
+        String error = runSuccessfully(
+                        cluster,
+                        "import",
+                        option,
+                        writeFile(List.of("account:1,card:1", "account:1,card:2", "account:2,card:2")))
+                .error();
+        String undo = error.lines().toList().getLast().replaceFirst("^# stitchgraph (.*) --url .*", "$1 --yes");
+
+        assertThat(runSuccessfully(cluster, undo.split(" ")).output()).startsWith("removed 2 edges and 2 nodes");
+        assertThat(readPartition(client)).isEqualTo(expectedPartition);
+    }
+
+    @Test
+    void removesOnlyAfterConfirmationAndFromFilesWithoutBadRows() throws Exception {
+        client.writeEdges(List.of(new Edge("account:1", JUNK), new Edge("account:2", JUNK)));
+        client.writeBans(List.of(JUNK), true);
+
+        assertThat(runCommand(
+                                cluster,
+                                "remove",
+                                "edges",
+                                writeFile(List.of("account:1," + JUNK, "account:2,")),
+                                "--yes")
+                        .error())
+                .contains("nothing was removed");
+        assertThat(runSuccessfully(cluster, "remove", "nodes", JUNK, "--dry-run")
+                        .output())
+                .startsWith("would remove 2 edges");
+        try (var _ = new StandardInput(List.of("no"))) {
+            ClusterCommands.Result refusal = runCommand(cluster, "remove", "nodes", JUNK);
+            assertThat(refusal.exitCode()).isEqualTo(1);
+            assertThat(refusal.error())
+                    .contains(
+                            JUNK + " (banned, in a component of 3 nodes)",
+                            "would remove 2 edges",
+                            "nothing was removed");
+        }
+        assertThat(runSuccessfully(cluster, "hubs", "--limit", "1", "--json").output())
+                .startsWith("{\"hubs\":[{\"node\":\"" + JUNK + "\",\"degree\":2}]");
+
+        try (var _ = new StandardInput(List.of("y"))) {
+            assertThat(runSuccessfully(cluster, "remove", "nodes", JUNK).output())
+                    .startsWith("removed 2 edges and 1 node");
+        }
+        assertThat(client.readHubs(5).hubs()).isEmpty();
+    }
+
+    @Test
+    void removesMoreEdgesThanOneOperationTakes() throws Exception {
+        String file = writeFile(IntStream.range(0, 25_000)
+                .mapToObj(index -> "account:" + index + ",card:" + index / 2)
+                .toList());
+        runSuccessfully(cluster, "import", file);
+
+        assertThat(runSuccessfully(cluster, "remove", "edges", file, "--isolated-nodes", "--yes")
+                        .output())
+                .startsWith("removed 25,000 edges and 37,500 nodes");
+        assertThat(readPartition(client)).isEmpty();
+    }
+
+    private static List<Integer> writeJunkEdge(StitchgraphClient writer) {
+        return writer.writeEdgesSkippingPlaceholders(
+                        List.of(new Edge("account:99", "card:99"), new Edge("account:99", JUNK)), List.of())
+                .skippedEdges();
+    }
+
+    private static Set<Set<String>> readPartition(StitchgraphClient reader) {
+        Map<String, Set<String>> nodesById = new HashMap<>();
+        try (ComponentExportReader nodes = reader.openComponentExport(ReadMode.FRESH)) {
+            nodes.forEachRemaining(node -> nodesById
+                    .computeIfAbsent(node.componentId(), _ -> new HashSet<>())
+                    .add(node.node() + (node.banned() ? " banned" : "")));
+        }
+        return Set.copyOf(nodesById.values());
+    }
+}
