@@ -35,7 +35,7 @@ sealed interface Event {
             boolean isStreamed)
             implements Event {
         boolean succeeded() {
-            return status == 200;
+            return status == 200 || status == 202;
         }
 
         JsonNode parseResponse() {

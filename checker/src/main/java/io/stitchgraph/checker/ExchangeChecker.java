@@ -1,19 +1,26 @@
 package io.stitchgraph.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.oracle.AnswerChecker;
 import io.stitchgraph.oracle.BanWrite;
+import io.stitchgraph.oracle.Edge;
 import io.stitchgraph.oracle.ItemChecker;
 import io.stitchgraph.oracle.ListingKind;
 import io.stitchgraph.oracle.Oracle;
 import io.stitchgraph.oracle.Outcome;
+import io.stitchgraph.oracle.ReferenceGraph.Component;
 import io.stitchgraph.oracle.Rule;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Parses each write and each successful response for the {@link Oracle}. Pages must arrive in order. */
 final class ExchangeChecker {
@@ -21,11 +28,13 @@ final class ExchangeChecker {
 
     private final Oracle oracle;
     private final AnswerChecker answers;
+    private final RemovalHistory removals;
     private final Report report;
     private final Map<Long, Listing> openListings = new HashMap<>();
     private final Map<List<Object>, Integer> pinnedAnswerHashes = new HashMap<>();
 
-    ExchangeChecker(Oracle oracle, Report report) {
+    ExchangeChecker(Oracle oracle, RemovalHistory removals, Report report) {
+        this.removals = removals;
         this.oracle = oracle;
         this.report = report;
         answers = oracle.getAnswerChecker();
@@ -34,24 +43,61 @@ final class ExchangeChecker {
     void checkWrite(Exchange exchange, Outcome outcome) {
         JsonNode body = exchange.request().parseBody();
         if (exchange.request().path().equals(Request.EDGES)) {
-            oracle.checkEdgeWrite(
-                    body.required("edges").valueStream().map(Json::parseEdge).toList(), outcome, exchange);
+            checkEdgeWrite(
+                    exchange,
+                    body.required("edges").valueStream().map(Json::parseEdge).toList(),
+                    outcome);
             return;
         }
         OptionalLong basedOnVersion = body.has("basedOnVersion")
                 ? OptionalLong.of(Json.getLong(body, "basedOnVersion"))
                 : OptionalLong.empty();
-        List<String> skippedKeys = exchange.succeeded() && basedOnVersion.isPresent()
-                ? Json.getStrings(exchange.parseResponse().required("skippedNodes"))
-                : List.of();
+        JsonNode result = exchange.succeeded() ? exchange.parseResponse() : MissingNode.getInstance();
+        List<String> skippedKeys = new ArrayList<>(Json.getStrings(
+                exchange.succeeded() && basedOnVersion.isPresent()
+                        ? result.required("skippedNodes")
+                        : result.path("skippedNodes")));
+        List<String> keys = new ArrayList<>(exchange.request().listKeys());
+        for (String key : Json.getStrings(result.path("blockedNodes"))) {
+            report.addCount("blocked nodes in bans", 1);
+            keys.removeIf(key::equals);
+            if (!skippedKeys.remove(key)
+                    || !removals.isBlocked(
+                            key, Math.min(outcome.priorAcknowledgedVersion(), outcome.version()), outcome.version())) {
+                report.addViolation(
+                        Rule.REMOVALS, key + " is reported as blocked, but is not blocked or not skipped", exchange);
+            }
+        }
         oracle.checkBanWrite(
-                new BanWrite(
-                        exchange.request().listKeys(),
-                        Json.getBoolean(body, "banned"),
-                        basedOnVersion,
-                        skippedKeys,
-                        outcome),
+                new BanWrite(keys, Json.getBoolean(body, "banned"), basedOnVersion, skippedKeys, outcome), exchange);
+    }
+
+    private void checkEdgeWrite(Exchange exchange, List<Edge> edges, Outcome outcome) {
+        if (!exchange.succeeded()) {
+            oracle.checkEdgeWrite(edges, outcome, exchange);
+            // It may have skipped a node whose block ended before its other edges got their version.
+            List<Edge> certainEdges = edges.stream()
+                    .filter(edge ->
+                            !removals.isBlocked(edge.target(), outcome.priorAcknowledgedVersion(), Long.MAX_VALUE))
+                    .toList();
+            if (certainEdges.size() < edges.size()) {
+                oracle.checkEdgeWrite(certainEdges, outcome, exchange);
+            }
+            return;
+        }
+        Set<Integer> skippedIndexes = exchange.parseResponse()
+                .path("skippedEdges")
+                .valueStream()
+                .map(JsonNode::asInt)
+                .collect(Collectors.toSet());
+        oracle.checkEdgeWrite(
+                IntStream.range(0, edges.size())
+                        .filter(index -> !skippedIndexes.contains(index))
+                        .mapToObj(edges::get)
+                        .toList(),
+                outcome,
                 exchange);
+        oracle.checkSkippedEdges(skippedIndexes.stream().map(edges::get).toList(), outcome, exchange);
     }
 
     void checkAnswer(Exchange exchange, long version) {
@@ -162,9 +208,18 @@ final class ExchangeChecker {
         String shard = exchange.request().query().get("shard");
         ItemChecker items = answers.startExport(shard == null ? null : Integer.valueOf(shard), version);
         long edgeCount = 0;
+        int blockCount = 0;
         for (JsonNode line : exchange.response().lines().map(Json::parseTree).toList()) {
             if (line.has("end")) {
                 checkField(exchange, line, "edgeCount", edgeCount);
+            } else if (line.has("block")) {
+                blockCount++;
+            } else if (line.has("bare")) {
+                Component component = oracle.getReferenceGraph()
+                        .findComponent(line.required("node").asText(), version);
+                if (component == null || component.size() != 1) {
+                    report.addViolation(Rule.EXACTNESS, "this node is absent or has an edge: " + line, exchange);
+                }
             } else if (line.has("node")) {
                 items.checkBanChange(
                         line.required("node").asText(),
@@ -177,6 +232,15 @@ final class ExchangeChecker {
             }
         }
         items.checkCompleteness(exchange);
+        int expectedBlockCount = shard == null || shard.equals("0")
+                ? removals.getBlockedKeys(version).size()
+                : 0;
+        if (blockCount != expectedBlockCount) {
+            report.addViolation(
+                    Rule.REMOVALS,
+                    "expected %d blocks, but found %d".formatted(expectedBlockCount, blockCount),
+                    exchange);
+        }
     }
 
     private void checkField(Exchange exchange, JsonNode answer, String field, Object expectedValue) {

@@ -2,38 +2,62 @@ package io.stitchgraph.checker;
 
 import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.oracle.FinalGraph;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** Parses the final export of each shard into one {@link FinalGraph}. */
+/** Parses the exports that define the graph: of each shard, at the last version and at the one before each removal. */
 final class FinalExport {
-    final FinalGraph graph;
-    final Set<Integer> shardIds = new TreeSet<>();
+    private record Export(FinalGraph graph, Set<Integer> shardIds) {}
 
-    private long version = -1;
+    private final NavigableMap<Long, Export> exportsByVersion = new TreeMap<>();
+    private final Report report;
 
     FinalExport(Report report) {
-        graph = new FinalGraph(report);
+        this.report = report;
+        exportsByVersion.put(-1L, new Export(new FinalGraph(report), Set.of()));
     }
 
-    void addShardExport(Exchange export) {
-        int shardId = Integer.parseInt(export.request().query().getOrDefault("shard", "0"));
-        shardIds.add(shardId);
-        version = export.parseVersion();
-        export.response().lines().map(Json::parseTree).forEach(line -> {
-            if (line.has("node")) {
-                graph.addBanChange(
-                        shardId,
-                        line.required("node").asText(),
-                        Json.getBoolean(line, "banned"),
-                        Json.getLong(line, "version"));
-            } else if (!line.has("end")) {
-                graph.addEdge(shardId, Json.parseEdge(line), Json.getLong(line, "version"));
+    void addShardExport(Exchange exchange) {
+        int shardId = Integer.parseInt(exchange.request().query().getOrDefault("shard", "0"));
+        Export export = exportsByVersion.computeIfAbsent(
+                exchange.parseVersion(), _ -> new Export(new FinalGraph(report), new TreeSet<>()));
+        export.shardIds().add(shardId);
+        exchange.response().lines().map(Json::parseTree).forEach(line -> {
+            if (line.has("source")) {
+                export.graph().addEdge(shardId, Json.parseEdge(line), Json.getLong(line, "version"));
+            } else if (line.has("node") && !line.has("bare")) {
+                export.graph()
+                        .addBanChange(
+                                shardId,
+                                line.required("node").asText(),
+                                Json.getBoolean(line, "banned"),
+                                Json.getLong(line, "version"));
             }
         });
     }
 
+    /** Returns the last version, or -1. */
     long getVersion() {
-        return version;
+        return exportsByVersion.lastKey();
+    }
+
+    /** Returns the graph of the last version. */
+    FinalGraph getGraph() {
+        return exportsByVersion.lastEntry().getValue().graph();
+    }
+
+    /** Returns the shards that were exported at the last version. */
+    Set<Integer> getShardIds() {
+        return exportsByVersion.lastEntry().getValue().shardIds();
+    }
+
+    /** Returns null unless version was exported from the same shards as the last. */
+    @Nullable
+    FinalGraph findGraph(long version) {
+        Export export = exportsByVersion.get(version);
+        return export != null && export.shardIds().equals(getShardIds()) ? export.graph() : null;
     }
 }

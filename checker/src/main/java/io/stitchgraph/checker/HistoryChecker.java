@@ -40,6 +40,8 @@ final class HistoryChecker {
             "answers through the streaming protocol",
             "bulk loads with state=DONE",
             "completed audits",
+            "removals",
+            "skipped edges",
             "stale answers",
             "responses with status 400");
 
@@ -50,6 +52,7 @@ final class HistoryChecker {
     private final NavigableMap<Long, Placement> placementsByMicros = new TreeMap<>();
     private final Map<Placement, Placement> distinctPlacements = new HashMap<>();
     private final List<Fault> faults = new ArrayList<>();
+    private final RemovalHistory removals = new RemovalHistory();
     private final GapMeter gapMeter = new GapMeter();
     private final ResponseChecker responseChecker = new ResponseChecker(acknowledgedVersions, faults, report);
     private long maxRestoredCheckpointCount;
@@ -62,21 +65,26 @@ final class HistoryChecker {
         checker.faults.addAll(externalFaults);
         HistoryFile.readEvents(historyFile, checker::collectEvent);
         checker.gapMeter.addTable(checker.faults, checker.report);
+        StoredHistory history = checker.removals.createHistory(checker.finalExport, checker::createOutcome);
         var lastPlacement = checker.placementsByMicros.lastEntry();
-        if (lastPlacement == null
-                || checker.finalExport.shardIds.size()
+        if (history == null
+                || lastPlacement == null
+                || checker.finalExport.getShardIds().size()
                         != lastPlacement.getValue().replicas().size() - 1) {
             checker.report.addViolation(
                     Rule.PROGRESS,
                     "the final export is incomplete, so no answer was checked",
-                    "exported shards: " + checker.finalExport.shardIds);
+                    "exported shards: " + checker.finalExport.getShardIds());
         } else {
-            checker.checkExchanges(historyFile);
+            checker.checkExchanges(historyFile, history);
         }
         return checker.report;
     }
 
     private void collectEvent(Event event) {
+        if (event instanceof Exchange step && step.request().isOperationStep()) {
+            runGuarded(step, () -> removals.addExchange(step));
+        }
         switch (event) {
             case Fault fault -> faults.add(fault);
             case Event.Stall stall -> report.addViolation(Rule.PROGRESS, "the cluster stalled", stall.description());
@@ -99,7 +107,7 @@ final class HistoryChecker {
             return;
         }
         long version =
-                request.isOperationStep() ? OperationChecker.parseLoadVersion(exchange) : exchange.parseVersion();
+                request.isOperationStep() ? OperationChecker.parseMadeVersion(exchange) : exchange.parseVersion();
         observedVersions.addVersion(exchange.endMicros(), version);
         if (request.modifiesGraph() || request.isOperationStep()) {
             acknowledgedVersions.addVersion(exchange.endMicros(), version);
@@ -111,10 +119,10 @@ final class HistoryChecker {
         }
     }
 
-    private void checkExchanges(Path historyFile) throws IOException {
-        var oracle = new Oracle(new StoredHistory(finalExport.graph), report);
+    private void checkExchanges(Path historyFile, StoredHistory history) throws IOException {
+        var oracle = new Oracle(history, report);
         ReferenceGraph model = oracle.getReferenceGraph();
-        var exchangeChecker = new ExchangeChecker(oracle, report);
+        var exchangeChecker = new ExchangeChecker(oracle, removals, report);
         var searchChecker = new SearchChecker(oracle.getPathChecker(), responseChecker, report);
         var majorityChecker = new MajorityChecker(finalExport, model, faults, placementsByMicros, report);
         var operationChecker = new OperationChecker(oracle, observedVersions, report);
@@ -143,7 +151,7 @@ final class HistoryChecker {
                         .formatted(
                                 finalExport.getVersion(),
                                 model.getNodeCount(),
-                                finalExport.graph.getEdgeCount(),
+                                finalExport.getGraph().getEdgeCount(),
                                 model.getLargestSize(),
                                 maxRestoredCheckpointCount));
         if (model.getLargestSize() < HEAVY_THRESHOLD) {
@@ -189,12 +197,19 @@ final class HistoryChecker {
 
     /** A write without any response has no end, because a paused server may read it from its socket at any later time. */
     private Outcome createOutcome(Exchange write) {
-        return new Outcome(
+        return createOutcome(
                 write.startMicros(),
                 write.status() == 0 ? Long.MAX_VALUE : write.endMicros(),
-                acknowledgedVersions.getVersionBefore(write.startMicros()),
-                observedVersions.getVersionBefore(write.startMicros()),
                 write.succeeded() ? write.parseVersion() : Outcome.UNACKNOWLEDGED);
+    }
+
+    private Outcome createOutcome(long startMicros, long endMicros, long version) {
+        return new Outcome(
+                startMicros,
+                endMicros,
+                acknowledgedVersions.getVersionBefore(startMicros),
+                observedVersions.getVersionBefore(startMicros),
+                version);
     }
 
     /** Jackson reports malformed JSON and a missing required field with IllegalArgumentException. */

@@ -141,9 +141,9 @@ final class MajorityChecker {
         }
         return lostGroups.contains(Placement.ROOT)
                 || (request.path().equals(Request.EDGES)
-                        ? lostGroups.containsAll(finalExport.shardIds)
+                        ? lostGroups.containsAll(finalExport.getShardIds())
                         : request.listWrittenKeys().stream()
-                                .map(finalExport.graph::findShardId)
+                                .map(finalExport.getGraph()::findShardId)
                                 .filter(Objects::nonNull)
                                 .anyMatch(lostGroups::contains));
     }
@@ -158,7 +158,7 @@ final class MajorityChecker {
         var keys = new ArrayList<>(request.listKeys());
         if (request.path().equals(Request.EXPORT)) {
             String shard = request.query().get("shard");
-            groupIds.addAll(shard == null ? finalExport.shardIds : Set.of(Integer.valueOf(shard)));
+            groupIds.addAll(shard == null ? finalExport.getShardIds() : Set.of(Integer.valueOf(shard)));
         } else if (request.listingId() != 0
                 && exchange.succeeded()
                 && !request.path().equals(Request.NEIGHBORS)) {
@@ -169,7 +169,7 @@ final class MajorityChecker {
             keys.addAll(Json.getStrings(exchange.parseResponse().path("members")));
         }
         keys.stream()
-                .map(finalExport.graph::findShardId)
+                .map(finalExport.getGraph()::findShardId)
                 .filter(Objects::nonNull)
                 .forEach(groupIds::add);
         return groupIds;

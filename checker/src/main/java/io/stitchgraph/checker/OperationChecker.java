@@ -44,10 +44,10 @@ final class OperationChecker {
         this.report = report;
     }
 
-    /** Returns the version of the load that a successful exchange reports as done, or -1. */
-    static long parseLoadVersion(Exchange exchange) {
+    /** Returns the version that the operation of a successful exchange has made, or -1. An audit makes none. */
+    static long parseMadeVersion(Exchange exchange) {
         JsonNode status = exchange.parseResponse();
-        return isDone(status) && status.path("kind").asText().equals("load") ? Json.getLong(status, "version") : -1;
+        return isDone(status) && !status.path("kind").asText().equals("audit") ? Json.getLong(status, "version") : -1;
     }
 
     void addExchange(Exchange exchange) {
@@ -59,6 +59,10 @@ final class OperationChecker {
                         "operationId",
                         body.path("operationId")
                                 .asText(status.path("operationId").asText()));
+        if (exchange.status() == 400
+                && (request.path().equals(Request.REMOVALS) || request.path().equals(Request.UNBLOCKS))) {
+            report.addViolation(Rule.ERRORS, "a valid request was called invalid", exchange);
+        }
         if (operationId.isEmpty()) {
             return;
         }
@@ -97,7 +101,7 @@ final class OperationChecker {
                             operation.edges,
                             state,
                             observedVersions.getVersionBefore(operation.finishMicros),
-                            end == null ? -1 : parseLoadVersion(end)),
+                            end == null ? -1 : parseMadeVersion(end)),
                     end == null ? operationId : end);
         });
     }

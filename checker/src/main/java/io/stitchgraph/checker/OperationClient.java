@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs bulk loads and audits to their end, with each request on a random server. Thread-safe. */
 final class OperationClient {
@@ -19,6 +21,7 @@ final class OperationClient {
     private final RecordingClient client;
     private final RequestGenerator generator;
     private final AtomicInteger operationCount = new AtomicInteger();
+    private final AtomicReference<@Nullable String> doneLoadId = new AtomicReference<>();
 
     OperationClient(RecordingClient client, RequestGenerator generator) {
         this.client = client;
@@ -74,8 +77,18 @@ final class OperationClient {
                                             receipts)));
         }
         if (!operationId.isEmpty()) {
-            readLoadedKeys(random, keys, waitForEnd(random, operationId, Purpose.OPERATION));
+            JsonNode status = waitForEnd(random, operationId, Purpose.OPERATION);
+            if (status.hasNonNull("version")) {
+                doneLoadId.set(operationId);
+            }
+            readKeysAround(random, keys, status);
         }
+    }
+
+    /** Returns the id of the last load that is done, but only once. */
+    @Nullable
+    String takeDoneLoadId() {
+        return doneLoadId.getAndSet(null);
     }
 
     void runAudit(RandomGenerator random) throws InterruptedException {
@@ -92,9 +105,8 @@ final class OperationClient {
         }
     }
 
-    /** The ids just before the load's version make the survivor rule checkable. */
-    private void readLoadedKeys(RandomGenerator random, List<String> keys, JsonNode status)
-            throws InterruptedException {
+    /** The ids just before the operation's version make the survivor rule checkable. */
+    void readKeysAround(RandomGenerator random, List<String> keys, JsonNode status) throws InterruptedException {
         Request read = Request.createPost(
                 Request.COMPONENTS,
                 Map.of(
@@ -113,8 +125,7 @@ final class OperationClient {
     }
 
     /** A majority may be missing for a while, but an operation that does not end at all is a stall. */
-    private JsonNode waitForEnd(RandomGenerator random, String operationId, Purpose purpose)
-            throws InterruptedException {
+    JsonNode waitForEnd(RandomGenerator random, String operationId, Purpose purpose) throws InterruptedException {
         Request request = Request.createGet(Request.OPERATION + operationId).withPurpose(purpose);
         return Recorder.sendUntil(
                         client,
@@ -130,7 +141,7 @@ final class OperationClient {
     }
 
     /** Each of these requests is idempotent. A 400 is the answer of an operation that has failed. */
-    private Exchange sendUntilVerdict(RandomGenerator random, Request request) throws InterruptedException {
+    Exchange sendUntilVerdict(RandomGenerator random, Request request) throws InterruptedException {
         return Recorder.sendUntil(
                 client,
                 () -> client.chooseServerId(random),

@@ -70,10 +70,13 @@ final class Recorder {
         Probes probes = Probes.discoverKeys(this, client.chooseServerId(random), client.getShardCount());
         waitForService(probes);
         for (int count = 0; count < RequestGenerator.INITIAL_GIANT_SIZE; count += PRELOAD_BATCH_SIZE) {
-            sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
+            generator.setPreloadVersion(sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE))
+                    .parseVersion());
         }
         var operations = new OperationClient(client, generator);
-        try (var workload = new Workload(client, generator, operations, probes, intensity, random.nextLong())) {
+        var removals = new RemovalClient(client, generator, operations);
+        try (var workload =
+                new Workload(client, generator, operations, removals, probes, intensity, random.nextLong())) {
             workload.startClients();
             faultPhase.run(new FaultRunner(history, client, this, workload, probes));
             waitUntilReady();
@@ -81,12 +84,16 @@ final class Recorder {
             sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
             waitForService(probes);
             operations.runLoad(random, false);
+            for (RemovalClient.Kind kind : List.of(RemovalClient.Kind.BRIDGE, RemovalClient.Kind.BLOCK)) {
+                removals.runOperation(random, kind);
+            }
             operations.runAudit(random);
         } catch (StallException e) {
             history.appendEvent(new Event.Stall(e.toString()));
         }
         try {
-            readFinalGraph(probes);
+            removals.finishPendingOperation(random);
+            readFinalGraph(probes, removals.getRemovalVersions());
         } catch (StallException e) {
             history.appendEvent(new Event.Stall(e.toString()));
         }
@@ -206,15 +213,13 @@ final class Recorder {
         }
     }
 
-    private void readFinalGraph(Probes probes) throws InterruptedException {
+    private void readFinalGraph(Probes probes, List<Long> removalVersions) throws InterruptedException {
         long version = sendUntilSuccess(probes.createGapProbe(true).withPurpose(Purpose.LOAD))
                 .parseVersion();
         generator.addVersion(version);
-        for (int shardId = 0; shardId < client.getShardCount(); shardId++) {
-            sendUntilSuccess(Request.createGet(Request.EXPORT)
-                    .withParameter("shard", shardId)
-                    .withParameter("version", version)
-                    .withPurpose(Purpose.FINAL_EXPORT));
+        exportShards(version);
+        for (long removalVersion : removalVersions) {
+            exportShards(removalVersion - 1);
         }
         sendUntilSuccess(
                 Request.createGet(Request.EXPORT).withParameter("version", generator.chooseAnyVersion(random)));
@@ -228,5 +233,14 @@ final class Recorder {
                             .toList()));
         }
         waitForSuccesses(tasks);
+    }
+
+    private void exportShards(long version) throws InterruptedException {
+        for (int shardId = 0; shardId < client.getShardCount(); shardId++) {
+            sendUntilSuccess(Request.createGet(Request.EXPORT)
+                    .withParameter("shard", shardId)
+                    .withParameter("version", version)
+                    .withPurpose(Purpose.FINAL_EXPORT));
+        }
     }
 }

@@ -30,6 +30,8 @@ record Request(
     static final String LOAD_EDGES = "/v1/loads/edges";
     static final String FINISH_LOAD_PART = "/v1/loads/finish-part";
     static final String AUDITS = "/v1/audits";
+    static final String REMOVALS = "/v1/removals";
+    static final String UNBLOCKS = "/v1/unblocks";
     static final String OPERATION = "/v1/operations/";
     static final String CANCEL_OPERATION = "/v1/operations/cancel";
 
@@ -45,7 +47,7 @@ record Request(
         SHARD_PROBE,
         /** One shard of the graph that the whole history is compared with. */
         FINAL_EXPORT,
-        /** A step of a bulk load or an audit. */
+        /** A step of a bulk load, a removal, an unblock or an audit. */
         OPERATION,
         /** Reads an audit whose totals include the graph of another process. */
         SHARED_AUDIT

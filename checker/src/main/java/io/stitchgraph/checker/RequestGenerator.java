@@ -6,12 +6,16 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates requests whose answers keep changing. Thread-safe.
@@ -22,6 +26,11 @@ import java.util.stream.Stream;
  */
 final class RequestGenerator {
     static final int INITIAL_GIANT_SIZE = 64_000;
+
+    /** Targets of many writes, which are removed, blocked and unblocked in turn. */
+    static final List<String> JUNK_KEYS = List.of("junk:0", "junk:1", "junk:2");
+
+    private static final int RECENT_EDGE_COUNT = 64;
     private static final int GROUP_SIZE = 24;
     private static final int ACTIVE_GROUP_COUNT = 16;
     private static final int WRITES_PER_GROUP = 12;
@@ -36,6 +45,8 @@ final class RequestGenerator {
     private final AtomicInteger giantSize = new AtomicInteger();
     private final AtomicLong bulkEdgeCount = new AtomicLong(1);
     private final ReadableVersions versions = new ReadableVersions();
+    private final AtomicReferenceArray<@Nullable Edge> recentEdges = new AtomicReferenceArray<>(RECENT_EDGE_COUNT);
+    private volatile long preloadVersion;
 
     /** Makes version, which a write returned, available to pinned reads. */
     void addVersion(long version) {
@@ -58,6 +69,12 @@ final class RequestGenerator {
             edges.add(new Edge(source, target, EDGE_TYPES.get(random.nextInt(EDGE_TYPES.size()))));
             checkKeys.addAll(List.of(source, target));
         }
+        recentEdges.set(random.nextInt(RECENT_EDGE_COUNT), edges.getFirst());
+        if (random.nextInt(40) == 0) {
+            // Its own source, so that a junk key does not join every group.
+            edges.add(new Edge("visitor:" + random.nextInt(200), chooseJunkKey(random), "link"));
+            checkKeys.add(edges.getLast().target());
+        }
         checkKeys.add(chooseKey(random));
         return Request.createPost(Request.EDGES, Map.of("edges", edges, "check", checkKeys));
     }
@@ -68,7 +85,44 @@ final class RequestGenerator {
                 .limit(random.nextInt(1, 4))
                 .distinct()
                 .toList();
-        return createBanWrite(random, keys);
+        // A ban of only blocked nodes would be refused.
+        return createBanWrite(
+                random,
+                random.nextInt(100) == 0
+                        ? Stream.concat(keys.stream(), Stream.of(chooseJunkKey(random)))
+                                .toList()
+                        : keys);
+    }
+
+    List<Edge> listRecentEdges() {
+        return IntStream.range(0, RECENT_EDGE_COUNT)
+                .mapToObj(recentEdges::get)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Returns keys of the groups, and one of the giant that holds few others. */
+    List<String> chooseRemovableKeys(RandomGenerator random) {
+        long group = chooseActiveGroup(random);
+        return Stream.concat(
+                        Stream.generate(() -> chooseGroupKey(
+                                        random, Math.max(0, group - random.nextInt(4 * ACTIVE_GROUP_COUNT))))
+                                .limit(20),
+                        Stream.of(getGiantKey(random.nextInt(INITIAL_GIANT_SIZE / 2, INITIAL_GIANT_SIZE))))
+                .toList();
+    }
+
+    /** No range of versions may match an edge up to version, or no component would become heavy. */
+    void setPreloadVersion(long version) {
+        preloadVersion = version;
+    }
+
+    long getPreloadVersion() {
+        return preloadVersion;
+    }
+
+    private static String chooseJunkKey(RandomGenerator random) {
+        return JUNK_KEYS.get(random.nextInt(JUNK_KEYS.size()));
     }
 
     /** Returns a ban without a version, or an unban that is based on the latest acknowledged one. */

@@ -102,6 +102,8 @@ final class StreamTranslation {
                 if (request.parseBody().has("check") || result.getComponentsCount() > 0) {
                     putComponents(body, request, result.getComponentsList());
                 }
+                result.getSkippedEdgesList()
+                        .forEach(index -> body.withArray("skippedEdges").add(index));
             }
             case BANS_WRITTEN -> {
                 var result = response.getBansWritten();
@@ -110,6 +112,8 @@ final class StreamTranslation {
                     ArrayNode keys = body.putArray("skippedNodes");
                     result.getSkippedNodesList().forEach(key -> keys.add(key.toStringUtf8()));
                 }
+                result.getBlockedNodesList()
+                        .forEach(key -> body.withArray("blockedNodes").add(key.toStringUtf8()));
             }
             case CONNECTED -> {
                 var result = response.getConnected();

@@ -49,6 +49,7 @@ final class Workload implements AutoCloseable {
     private final ContentionGenerator contention;
     private final SearchGenerator searches;
     private final OperationClient operations;
+    private final RemovalClient removals;
     private final Probes probes;
     private final Intensity intensity;
     private final SplittableRandom seedSource;
@@ -64,6 +65,7 @@ final class Workload implements AutoCloseable {
             RecordingClient client,
             RequestGenerator generator,
             OperationClient operations,
+            RemovalClient removals,
             Probes probes,
             Intensity intensity,
             long seed) {
@@ -73,6 +75,7 @@ final class Workload implements AutoCloseable {
         searches = new SearchGenerator(generator);
         banVersioner = new BanVersioner(generator);
         this.operations = operations;
+        this.removals = removals;
         this.probes = probes;
         this.intensity = intensity;
         focusShardIds = probes.listShardIds();
@@ -92,6 +95,7 @@ final class Workload implements AutoCloseable {
         startLoop(8000, random -> sendToAnyServer(random, generator.createExport(random, client.getShardCount())));
         startLoop(2000, random -> operations.runLoad(random, random.nextInt(6) == 0));
         startLoop(10_000, operations::runAudit);
+        startLoop(10_000, removals::runNextOperation);
         for (int index = 0; index < 2 * intensity.clientsPerServer(); index++) {
             startLoop(intensity.thinkMillis(), this::sendFocusedRequest);
         }

@@ -1,0 +1,151 @@
+package io.stitchgraph.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.stitchgraph.checker.Event.Exchange;
+import io.stitchgraph.checker.Request.Purpose;
+import io.stitchgraph.oracle.Edge;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs removals and unblocks, one at a time, on the keys that the other clients are writing. Each request goes to a random
+ * server. Thread-safe.
+ */
+final class RemovalClient {
+    enum Kind {
+        /** A bridge between two new components, so it certainly splits. */
+        BRIDGE,
+        EDGES,
+        NODES,
+        BLOCK,
+        UNBLOCK,
+        LOAD,
+        VERSIONS
+    }
+
+    private static final int MAX_VERSION_COUNT = 20;
+
+    private final RecordingClient client;
+    private final RequestGenerator generator;
+    private final OperationClient operations;
+    private final List<Long> removalVersions = new ArrayList<>();
+
+    /** The request whose client was interrupted before it saw the end. */
+    private @Nullable Request pendingRequest;
+
+    private int operationCount;
+
+    RemovalClient(RecordingClient client, RequestGenerator generator, OperationClient operations) {
+        this.client = client;
+        this.generator = generator;
+        this.operations = operations;
+    }
+
+    synchronized List<Long> getRemovalVersions() {
+        return List.copyOf(removalVersions);
+    }
+
+    /** Takes the kinds in turn. */
+    synchronized void runNextOperation(RandomGenerator random) throws InterruptedException {
+        runOperation(random, Kind.values()[operationCount % Kind.values().length]);
+    }
+
+    synchronized void runOperation(RandomGenerator random, Kind kind) throws InterruptedException {
+        finishPendingOperation(random);
+        String requestId = "removal-" + ++operationCount;
+        List<String> readKeys = new ArrayList<>();
+        Map<String, Object> body = new HashMap<>(createSelector(random, kind, requestId, readKeys));
+        if (body.isEmpty()) {
+            return;
+        }
+        body.put("requestId", requestId);
+        pendingRequest = Request.createPost(kind == Kind.UNBLOCK ? Request.UNBLOCKS : Request.REMOVALS, body);
+        JsonNode status = finishPendingOperation(random);
+        Stream.generate(() -> generator.chooseKey(random)).limit(100).forEach(readKeys::add);
+        operations.readKeysAround(random, readKeys, status);
+        if (kind == Kind.BLOCK || kind == Kind.UNBLOCK) {
+            writeEdges(random, List.of(new Edge(generator.chooseKey(random), readKeys.getFirst(), "link")));
+        }
+    }
+
+    /** Every removal must have a known end, because the history's graph depends on it. Returns that status. */
+    synchronized JsonNode finishPendingOperation(RandomGenerator random) throws InterruptedException {
+        Request request = pendingRequest;
+        if (request == null) {
+            return MissingNode.getInstance();
+        }
+        Exchange start = operations.sendUntilVerdict(random, request);
+        JsonNode status = start.succeeded()
+                ? operations.waitForEnd(
+                        random, start.parseResponse().required("operationId").asText(), Purpose.OPERATION)
+                : MissingNode.getInstance();
+        pendingRequest = null;
+        if (status.hasNonNull("version") && request.path().equals(Request.REMOVALS)) {
+            removalVersions.add(Json.getLong(status, "version"));
+        }
+        return status;
+    }
+
+    /** Returns an empty map if there is nothing to remove. Adds the keys that the removal may detach to readKeys. */
+    private Map<String, ?> createSelector(RandomGenerator random, Kind kind, String name, List<String> readKeys)
+            throws InterruptedException {
+        return switch (kind) {
+            case BRIDGE -> {
+                IntStream.range(0, 8).forEach(index -> readKeys.add(name + ":" + index));
+                List<Edge> path = IntStream.range(1, readKeys.size())
+                        .mapToObj(index -> new Edge(readKeys.get(index - 1), readKeys.get(index), "link"))
+                        .toList();
+                writeEdges(random, path);
+                writeEdges(random, List.of(new Edge(readKeys.getFirst(), generator.chooseKey(random), "link")));
+                yield Map.of("edges", List.of(path.get(random.nextInt(path.size()))));
+            }
+            case EDGES -> {
+                List<Edge> edges = generator.listRecentEdges();
+                edges.forEach(edge -> readKeys.addAll(List.of(edge.source(), edge.target())));
+                yield edges.isEmpty() ? Map.of() : Map.of("edges", edges);
+            }
+            case NODES -> {
+                readKeys.addAll(generator.chooseRemovableKeys(random));
+                yield Map.of("nodes", List.copyOf(readKeys));
+            }
+            case BLOCK, UNBLOCK -> {
+                readKeys.addAll(RequestGenerator.JUNK_KEYS);
+                yield kind == Kind.BLOCK
+                        ? Map.of("nodes", RequestGenerator.JUNK_KEYS, "block", true)
+                        : Map.of("nodes", RequestGenerator.JUNK_KEYS.subList(0, 2));
+            }
+            case LOAD -> {
+                String loadId = operations.takeDoneLoadId();
+                yield loadId == null ? Map.of() : Map.of("loadOperationId", loadId);
+            }
+            case VERSIONS -> {
+                // A range would also match the edges of bench, which checks its own answers.
+                long toVersion = generator.getLatestVersion();
+                yield client.isBesideBench()
+                        ? Map.of()
+                        : Map.of(
+                                "fromVersion",
+                                Math.max(generator.getPreloadVersion() + 1, toVersion - MAX_VERSION_COUNT),
+                                "toVersion",
+                                toVersion);
+            }
+        };
+    }
+
+    private void writeEdges(RandomGenerator random, List<Edge> edges) throws InterruptedException {
+        Exchange write = Recorder.sendUntil(
+                client,
+                () -> client.chooseServerId(random),
+                Request.createPost(Request.EDGES, Map.of("edges", edges)),
+                Recorder.OPERATION_TIMEOUT,
+                Exchange::succeeded);
+        generator.addVersion(write.parseVersion());
+    }
+}
