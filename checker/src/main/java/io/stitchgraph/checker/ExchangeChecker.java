@@ -85,19 +85,22 @@ final class ExchangeChecker {
             }
             return;
         }
-        Set<Integer> skippedIndexes = exchange.parseResponse()
+        oracle.checkEdgeWrite(selectEdges(exchange, false), outcome, exchange);
+        oracle.checkSkippedEdges(selectEdges(exchange, true), outcome, exchange);
+    }
+
+    /** Returns the edges that a successful write has skipped, or the others. */
+    static List<Edge> selectEdges(Exchange write, boolean isSkipped) {
+        JsonNode edges = write.request().parseBody().required("edges");
+        Set<Integer> skippedIndexes = write.parseResponse()
                 .path("skippedEdges")
                 .valueStream()
                 .map(JsonNode::asInt)
                 .collect(Collectors.toSet());
-        oracle.checkEdgeWrite(
-                IntStream.range(0, edges.size())
-                        .filter(index -> !skippedIndexes.contains(index))
-                        .mapToObj(edges::get)
-                        .toList(),
-                outcome,
-                exchange);
-        oracle.checkSkippedEdges(skippedIndexes.stream().map(edges::get).toList(), outcome, exchange);
+        return IntStream.range(0, edges.size())
+                .filter(index -> skippedIndexes.contains(index) == isSkipped)
+                .mapToObj(index -> Json.parseEdge(edges.path(index)))
+                .toList();
     }
 
     void checkAnswer(Exchange exchange, long version) {

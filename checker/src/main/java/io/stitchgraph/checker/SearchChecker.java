@@ -70,8 +70,7 @@ final class SearchChecker {
         if (maxLagMillis == 0 && edgeVersion != version) {
             report.addViolation(Rule.FRESHNESS, "a fresh search has edgeVersion=" + edgeVersion, exchange);
         }
-        List<Edge> ownEdges =
-                body.required("edges").valueStream().map(Json::parseEdge).toList();
+        List<Edge> ownEdges = ExchangeChecker.selectEdges(exchange, false);
         paths.checkNearestBan(search, ownEdges, edgeVersion, version, parsePath(answer), exchange);
     }
 

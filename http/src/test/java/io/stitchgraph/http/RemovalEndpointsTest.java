@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.block.BlockList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -49,8 +50,24 @@ class RemovalEndpointsTest {
     }
 
     @Test
+    void keepsDryRunApartFromRemovalWithSameRequestId() throws IOException {
+        List<String> operationIds = new ArrayList<>();
+        for (boolean isDryRun : new boolean[] {true, false, false}) {
+            String body = "{'nodes':['a'],'requestId':'case-1','dryRun':" + isDryRun + "}";
+            operationIds.add(client.post("/v1/removals?timeoutMillis=100", body, ADMIN)
+                    .parseJson()
+                    .get("operationId")
+                    .asText());
+        }
+        assertThat(operationIds.get(1)).isEqualTo(operationIds.get(2)).isNotEqualTo(operationIds.get(0));
+    }
+
+    @Test
     void passesSelectorAndFlags() throws IOException {
-        client.post("/v1/removals", "{'dryRun':true,'toVersion':9,'fromVersion':9,'removeIsolatedNodes':true}", ADMIN);
+        client.post(
+                "/v1/removals?timeoutMillis=100",
+                "{'dryRun':true,'toVersion':9,'fromVersion':9,'removeIsolatedNodes':true}",
+                ADMIN);
         assertThat(server.service.operations.lastRemoval)
                 .isEqualTo(new RemovalRequest(new RemovalRequest.Versions(9, 9), true, true));
 

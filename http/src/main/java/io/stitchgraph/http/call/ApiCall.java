@@ -166,6 +166,10 @@ public abstract class ApiCall {
         link.toService().execute(new ServiceCall<>(link.toHttpThread(), call, handler));
     }
 
+    public final void runLater(long delayMillis, Runnable step) {
+        context.httpThread().schedule(() -> runGuarded(step), delayMillis, TimeUnit.MILLISECONDS);
+    }
+
     /** Runs task on a worker if isExpensive, else at once. */
     public final <T> void compute(boolean isExpensive, Supplier<T> task, Consumer<T> handler) {
         if (!isExpensive) {

@@ -33,6 +33,11 @@ import java.util.function.Consumer;
 
 /** The calls about bulk loads, removals, blocks and audits. Each method runs on the exchange's HTTP thread. */
 public record OperationEndpoints(OperationService service, KeyValidator validator) {
+    /** A small dry run thus has its count in its first response. */
+    private static final long MAX_DRY_RUN_WAIT_MILLIS = 2000;
+
+    private static final long POLL_MILLIS = 20;
+
     void startLoad(Query query, Exchange exchange) {
         exchange.parseBody(
                 LoadRequests::parseStart,
@@ -106,12 +111,31 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
 
     void startRemoval(Query query, Exchange exchange) {
         exchange.parseBody(RemovalRequests::parseRemoval, removal -> {
-            exchange.addAuditField("dryRun", removal.content().isDryRun());
-            callForAcceptance(
-                    exchange,
-                    callback -> service.startRemoval(
-                            removal.requestId(), removal.content(), query.getTimeoutMillis(), callback));
+            boolean isDryRun = removal.content().isDryRun();
+            exchange.addAuditField("dryRun", isDryRun);
+            // The removal that follows a dry run may have the same requestId.
+            String name = (isDryRun ? "dry run " : "") + removal.requestId();
+            exchange.<OperationStatus>callService(
+                    callback -> service.startRemoval(name, removal.content(), query.getTimeoutMillis(), callback),
+                    status -> respondWhenEnded(
+                            exchange,
+                            status,
+                            isDryRun ? Math.min(MAX_DRY_RUN_WAIT_MILLIS, query.getTimeoutMillis() / 2) : 0));
         });
+    }
+
+    /** Responds once the operation has ended, or once the request is maxWaitMillis old. */
+    private void respondWhenEnded(Exchange exchange, OperationStatus status, long maxWaitMillis) {
+        if (status.record().isEnded() || exchange.getElapsedMillis() >= maxWaitMillis) {
+            exchange.respondAccepted(json -> writeStatusFields(json, status));
+            return;
+        }
+        exchange.runLater(
+                POLL_MILLIS,
+                () -> exchange.<Optional<OperationStatus>>callService(
+                        callback -> service.getOperation(
+                                status.record().formatPublicId(), exchange.getRemainingMillis(), callback),
+                        found -> respondWhenEnded(exchange, found.orElse(status), maxWaitMillis)));
     }
 
     void unblockNodes(Query query, Exchange exchange) {
