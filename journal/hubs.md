@@ -13,6 +13,11 @@ Entries are sorted by node, so a hub begins several consecutive blocks, and the 
 block's range of versions, which estimates growth. The index cannot see a node below about two blocks, so a call also decodes the smallest runs, up to a million
 entries. That makes the selection exact on small graphs. The candidates are then counted exactly, the largest first, until the next estimate cannot enter the result.
 
+**A wrong guess.** The first estimate gave each block the file's average number of entries. On one shard with 6 million edges and a power law it missed 2 of the 20
+largest nodes, one with 6,197 edges: a hub's entries share their key, so its blocks hold several times the average, and the search stopped early. The estimate now errs upward. On that shard it
+then found all of the 20 largest, and missed 6 of the 100 largest, each below 1,000 edges. Scaling up the decoded runs as a sample did not help (11 missed): most of the budget goes
+to the first hashes of one large run, which says nothing about the other nodes.
+
 A removed hub keeps its blocks. The first version counted each one down to 0 in every call; one seek now shows that its blocks precede its removal.
 
 **Alerts.** Growth alone does not separate junk from a carrier's IP address, which always gains edges. `NewHub` therefore takes only nodes that at least

@@ -19,6 +19,9 @@ final class HubEstimator {
 
     private static final int READ_AHEAD_BYTES = 256 << 10;
 
+    /** A hub's entries share their key, so its blocks hold more than the average. An estimate that is too low would hide it. */
+    private static final int HUB_DENSITY_FACTOR = 4;
+
     private final EdgeSource source;
     private final long afterVersion;
     private final Int2IntOpenHashMap countsByHash = new Int2IntOpenHashMap();
@@ -88,7 +91,7 @@ final class HubEstimator {
                     blockCount += estimateAddedShare(index, end, run.versionOffset);
                 }
                 if (end - start > 1 && blockCount > 0 && !isRemovedNode(run, index, start)) {
-                    countsByHash.addTo(sourceHash, Math.round(blockCount * entriesPerBlock));
+                    countsByHash.addTo(sourceHash, Math.round(blockCount * entriesPerBlock * HUB_DENSITY_FACTOR));
                 }
             }
         }
