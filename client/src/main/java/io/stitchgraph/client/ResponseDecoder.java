@@ -74,6 +74,9 @@ final class ResponseDecoder {
     }
 
     static ExportRecord decodeExportRecord(JsonObject json) {
+        if (json.hasValue("block")) {
+            return new Block(json.getString("block"), json.getString("secret"), json.getLong("version"));
+        }
         if (json.hasValue("node") && (json.hasValue("bare") || !json.listNames().contains("banned"))) {
             return new BareNode(json.getString("node"), json.getLong("version"));
         }
