@@ -18,6 +18,9 @@ largest nodes, one with 6,197 edges: a hub's entries share their key, so its blo
 then found all of the 20 largest, and missed 6 of the 100 largest, each below 1,000 edges. Scaling up the decoded runs as a sample did not help (11 missed): most of the budget goes
 to the first hashes of one large run, which says nothing about the other nodes.
 
+The measurement for the alert first decoded a million entries too. In a profile at saturation, a window of 15 s that contained it cost 1.7 µs more for each payment, so a
+ranking by growth now decodes an eighth of that. That was not profiled again.
+
 A removed hub keeps its blocks. The first version counted each one down to 0 in every call; one seek now shows that its blocks precede its removal.
 
 **Alerts.** Growth alone does not separate junk from a carrier's IP address, which always gains edges. `NewHub` therefore takes only nodes that at least

@@ -127,7 +127,7 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
     /** Responds once the operation has ended, or once the request is maxWaitMillis old. */
     private void respondWhenEnded(Exchange exchange, OperationStatus status, long maxWaitMillis) {
         if (status.record().isEnded() || exchange.getElapsedMillis() >= maxWaitMillis) {
-            exchange.respondAccepted(json -> writeStatusFields(json, status));
+            respondAccepted(exchange, status);
             return;
         }
         exchange.runLater(
@@ -200,10 +200,12 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
     }
 
     private static void callForAcceptance(Exchange exchange, Consumer<Callback<OperationStatus>> call) {
-        exchange.callService(call, status -> {
-            exchange.addAuditField("operationId", status.record().formatPublicId());
-            exchange.respondAccepted(json -> writeStatusFields(json, status));
-        });
+        exchange.callService(call, status -> respondAccepted(exchange, status));
+    }
+
+    private static void respondAccepted(Exchange exchange, OperationStatus status) {
+        exchange.addAuditField("operationId", status.record().formatPublicId());
+        exchange.respondAccepted(json -> writeStatusFields(json, status));
     }
 
     private static OperationStatus requireOperation(String operationId, Optional<OperationStatus> status) {

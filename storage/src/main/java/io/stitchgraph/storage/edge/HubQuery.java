@@ -15,6 +15,9 @@ final class HubQuery {
     /** The estimate decodes as many entries as this many reads. */
     private static final int ESTIMATE_STEP_COUNT = 32;
 
+    /** The same for a ranking by growth, which runs once a minute and needs only the newest runs. */
+    private static final int GROWTH_ESTIMATE_STEP_COUNT = 4;
+
     /** Beyond the limit, because an estimate can be too high. */
     private static final int SPARE_CANDIDATE_COUNT = 4096;
 
@@ -50,7 +53,8 @@ final class HubQuery {
     @Nullable
     List<Hub> readStep(EdgeSource source, int maxCost) {
         if (candidates == null) {
-            candidates = new HubEstimator(source, afterVersion, ESTIMATE_STEP_COUNT * maxCost)
+            int stepCount = afterVersion == 0 ? ESTIMATE_STEP_COUNT : GROWTH_ESTIMATE_STEP_COUNT;
+            candidates = new HubEstimator(source, afterVersion, stepCount * maxCost)
                     .selectCandidates(limit + SPARE_CANDIDATE_COUNT);
             return null;
         }
