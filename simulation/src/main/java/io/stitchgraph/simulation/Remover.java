@@ -107,6 +107,10 @@ final class Remover {
         return request;
     }
 
+    boolean isAccepted() {
+        return record != null;
+    }
+
     boolean isCancelled() {
         return isCancelled;
     }

@@ -208,6 +208,13 @@ public final class EdgeStore implements AutoCloseable {
         content.addRemoval(removal);
     }
 
+    /** Returns whether an added removal would hide an edge that was written only at its version. */
+    public boolean isRemoved(VersionedEdge written) {
+        EdgeView entry = EdgeView.createFor(written.edge(), context.partitioner);
+        entry.version = written.version();
+        return content.getHistory().findFirstVersion(entry, Long.MAX_VALUE) == EdgeHistory.ABSENT;
+    }
+
     /** Returns the version of the last removal that has been added, or 0. */
     public long getLastRemovalVersion() {
         return content.getHistory().removals().getLastVersion();

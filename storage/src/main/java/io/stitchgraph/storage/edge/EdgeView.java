@@ -66,6 +66,16 @@ class EdgeView {
         return bound;
     }
 
+    /** Returns the forward entry of edge, with version 0. */
+    static EdgeView createFor(Edge edge, Partitioner partitioner) {
+        var record = new ByteWriter();
+        edge.encode(record);
+        var entry = new EdgeView();
+        entry.parseRecord(new ByteReader(record.toByteArray()));
+        entry.updateSortKey(partitioner);
+        return entry;
+    }
+
     /** Consumes one {@link Edge#encode} record. Does not change sortKey or version. */
     final void parseRecord(ByteReader reader) {
         array = reader.getArray();

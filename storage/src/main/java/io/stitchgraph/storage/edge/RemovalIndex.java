@@ -139,19 +139,17 @@ final class RemovalIndex {
 
     private void addEdge(Edge edge) {
         var record = new ByteWriter();
-        edge.encode(record);
-        EdgeView forwardEntry = addEntry(record.toByteArray());
-        record.truncate(0);
+        EdgeView forwardEntry = EdgeView.createFor(edge, partitioner);
         forwardEntry.writeReverseRecord(record);
-        addEntry(record.toByteArray());
+        var reverseEntry = new EdgeView();
+        reverseEntry.parseRecord(new ByteReader(record.toByteArray()));
+        reverseEntry.updateSortKey(partitioner);
+        addEntry(forwardEntry);
+        addEntry(reverseEntry);
     }
 
-    private EdgeView addEntry(byte[] record) {
-        var entry = new EdgeView();
-        entry.parseRecord(new ByteReader(record));
-        entry.updateSortKey(partitioner);
+    private void addEntry(EdgeView entry) {
         entriesBySortKey.put(entry.sortKey, new EntryListing(entry, lastVersion, entriesBySortKey.get(entry.sortKey)));
-        memoryBytes += LISTING_OVERHEAD_BYTES + 2L * record.length;
-        return entry;
+        memoryBytes += LISTING_OVERHEAD_BYTES + 2L * entry.array.length;
     }
 }

@@ -1,9 +1,6 @@
 package io.stitchgraph.storage.edge;
 
-import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
-import io.stitchgraph.platform.ByteReader;
-import io.stitchgraph.platform.ByteWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 public final class RemovalPreview {
     public static final int NO_MATCH = -1;
 
-    private final Partitioner partitioner;
-
     /** Has the rule at each index as a removal whose version is that index plus 1. */
     private final RemovalIndex listings;
 
@@ -21,7 +16,7 @@ public final class RemovalPreview {
 
     /** If there are several rules, all must list edges or nodes. The last one that matches an edge takes it. */
     public RemovalPreview(Partitioner partitioner, List<RemovalRule> rules) {
-        this.partitioner = partitioner;
+
         listings = new RemovalIndex(partitioner)
                 .withRemovals(IntStream.range(0, rules.size())
                         .mapToObj(index -> new Removal(index + 1, List.of(rules.get(index))))
@@ -30,16 +25,6 @@ public final class RemovalPreview {
         if (versionRule != null && rules.size() > 1) {
             throw new IllegalArgumentException("ruleCount=" + rules.size() + " must be 1 for a rule about versions");
         }
-    }
-
-    /** Returns the index of the rule that lists edge or one of its nodes, or {@link #NO_MATCH}. */
-    public int findMatch(Edge edge) {
-        var record = new ByteWriter();
-        edge.encode(record);
-        var entry = new EdgeView();
-        entry.parseRecord(new ByteReader(record.toByteArray()));
-        entry.updateSortKey(partitioner);
-        return findListing(entry);
     }
 
     /** Returns false if no rule takes the edge of entry, whatever its versions are. */

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The removals that share one switch. {@code RemovalPreview} tells which of them takes an edge.
+ * The removals that share one switch.
  *
  * @param rules one for each removal. There are several only if all of them list edges or nodes.
  */

@@ -17,7 +17,8 @@ import java.util.List;
 /**
  * Reads the edges that an origin holds for a destination, in its outbox or in entries without an assignment, without
  * shipping or the root. A position is a log index, so an edge that gets its assignment between two slices is not skipped.
- * One that is trimmed meanwhile is at the destination, which must therefore be read last.
+ * One that is trimmed meanwhile is at the destination, which must therefore be read last. Every store has
+ * every removal, so the origin omits the edges that one has taken.
  */
 public record UnshippedEdges(ShardLog log, Partitioner partitioner, int destinationId) {
     /** Returns whole entries until they have limit edges. An edge without an assignment gets a lower bound of its version. */
@@ -26,7 +27,11 @@ public record UnshippedEdges(ShardLog log, Partitioner partitioner, int destinat
         List<VersionedEdge> edges = new ArrayList<>();
         for (EdgeOutbox.Item item : log.getShipping().getOutbox().getItems(destinationId)) {
             if (item.entry().index() > afterIndex) {
-                EdgeBatch.forEachEdge(item.edges(), 0, item.edges().length, edges::add);
+                EdgeBatch.forEachEdge(item.edges(), 0, item.edges().length, edge -> {
+                    if (!log.getEdgeStore().isRemoved(edge)) {
+                        edges.add(edge);
+                    }
+                });
             }
             if (edges.size() >= limit) {
                 return new Slice<>(edges, encodePosition(item.entry().index()));
