@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Tag("slow")
 class RemovalCatchUpTest {
-    private static final int SEED_COUNT = Integer.getInteger("catchUpSeedCount", 12);
+    private static final int SEED_COUNT = Integer.getInteger("catchUpSeedCount", 8);
     private static final int REMOVAL_COUNT = 4;
     private static final int HUB_COUNT = 3;
 

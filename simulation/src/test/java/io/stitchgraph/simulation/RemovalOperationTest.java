@@ -8,7 +8,6 @@ import static io.stitchgraph.simulation.ScriptedRemovals.createEdge;
 import static io.stitchgraph.simulation.ScriptedRemovals.createStar;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.Shipment;
@@ -247,37 +246,14 @@ class RemovalOperationTest {
                 .contains("INVALID_ARGUMENT", "requestId", id);
     }
 
-    /** The root is gone before the origins have logged their trims. */
     @Test
-    void salvagesNoRemovedEdgeFromAnOutbox() {
-        startCluster(Planner.LOCAL);
-        int gatewayId = script.findServerOutside(ROOT);
-        List<TextEdge> edges = List.of(
-                createEdge(script.findKey("kept", 0), "target"), createEdge(script.findKey("removed", 0), "target"));
-        long loggedVersion =
-                script.getReplica(script.getLeaderId(0), 0).findEdgeStore().getLastRemovalVersion();
-        removals.writeEdges(edges);
-        var _ = removals.startRemoval(Selection.selectEdges(edges.subList(1, 2)));
-        script.cluster.waitUntil(
-                "every leader has the rule",
-                ScriptedRemovals.TIMEOUT,
-                () -> IntStream.range(0, 3)
-                        .allMatch(id -> script.getReplica(script.getLeaderId(id), id)
-                                        .findEdgeStore()
-                                        .getLastRemovalVersion()
-                                > loggedVersion));
-        List<Integer> rootIds = script.getReplicaIds(ROOT);
-        script.cluster.getServerIds().forEach(id -> script.getServer(id).crash());
-        ForcedVerificationTest.wipeServers(script, rootIds);
-        ForcedVerificationTest.startAndForce(
-                script, script.cluster.getServerIds(), rootIds.get(0), rootIds.get(1), rootIds.get(2));
+    void failsWithoutChangeIfItsRecordsDoNotFit() {
+        startCluster(Planner.FULL);
+        script.getServer(script.getFollowerIds(0).getFirst()).getMemory().setMaxIndexBytes(1);
+        script.runFor(Duration.ofSeconds(3));
 
-        assertThat(script.cluster.getStatuses())
-                .anyMatch(status -> status.gauges().getOrDefault("outbox_bytes", 0L) > 0);
-        assertThat(SalvageTest.readSalvage(script, gatewayId, 0, new ReadMode.Pinned(0))
-                        .sources())
-                .contains(edges.getFirst().source())
-                .doesNotContain(edges.getLast().source());
+        assertThat(removals.waitForEnd(removals.startRemoval(HUB)).error()).contains("do not fit the memory");
+        assertThat(script.readNode(0, "hub").size()).isEqualTo(LEAF_COUNT + 1);
     }
 
     /** The root and each shard have servers of their own, so every call of the coordinator to the root is a frame. */

@@ -15,7 +15,7 @@ public record RemovalRequest(Selector selector, boolean removesIsolatedNodes, bo
     /** The count of a removal's result. */
     public static final String REMOVED_EDGE_COUNT = "removedEdgeCount";
 
-    /** The count of a removal's result that a dry run lacks. It includes the isolated nodes, and those of other removals in the same version. */
+    /** A count that includes the isolated nodes. A dry run lacks it, and so does a removal that has shared its version. */
     public static final String REMOVED_NODE_COUNT = "removedNodeCount";
 
     /** Selects the edges to remove. */

@@ -23,6 +23,7 @@ public sealed interface RootCommand extends Message {
      *
      * @param leaderTerm the term that the sender leads
      * @param term the term of the entry at toIndex
+     * @param hasShipments whether an origin waits for the cut to include the range
      */
     record Report(
             int shardId,
@@ -32,13 +33,27 @@ public sealed interface RootCommand extends Message {
             long toIndex,
             long term,
             long resolvedVersion,
-            Bytes changes)
+            Bytes changes,
+            boolean hasShipments)
             implements RootCommand {
         /** The resolvedVersion of a range that only advances the cut. It is below every floor, so it expires. */
         public static final long NO_VERSION = -1;
 
+        public Report(
+                int shardId,
+                int leaderId,
+                long leaderTerm,
+                long fromIndex,
+                long toIndex,
+                long term,
+                long resolvedVersion,
+                Bytes changes) {
+            this(shardId, leaderId, leaderTerm, fromIndex, toIndex, term, resolvedVersion, changes, false);
+        }
+
         static Report decode(ByteReader reader) {
-            return decodeAfterLeaderTerm(reader.readVarint(), reader);
+            long header = reader.readVarint();
+            return decodeAfterLeaderTerm(header >>> 1, (header & 1) != 0, reader);
         }
 
         /**
@@ -46,7 +61,7 @@ public sealed interface RootCommand extends Message {
          * leaderTerm, which matters only before a report is logged.
          */
         static Report decodeReleased(long leaderTerm, ByteReader reader) {
-            Report report = decodeAfterLeaderTerm(leaderTerm, reader);
+            Report report = decodeAfterLeaderTerm(leaderTerm, /* hasShipments= */ false, reader);
             for (int callCount = reader.readLength(); callCount > 0; callCount--) {
                 reader.readVarint32();
                 reader.readLong();
@@ -54,7 +69,7 @@ public sealed interface RootCommand extends Message {
             return report;
         }
 
-        private static Report decodeAfterLeaderTerm(long leaderTerm, ByteReader reader) {
+        private static Report decodeAfterLeaderTerm(long leaderTerm, boolean hasShipments, ByteReader reader) {
             return new Report(
                     reader.readVarint32(),
                     reader.readVarint32(),
@@ -63,7 +78,8 @@ public sealed interface RootCommand extends Message {
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readVarint(),
-                    Bytes.decode(reader));
+                    Bytes.decode(reader),
+                    hasShipments);
         }
 
         public Report toExpired() {
@@ -72,7 +88,7 @@ public sealed interface RootCommand extends Message {
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(leaderTerm)
+            writer.writeVarint(leaderTerm << 1 | (hasShipments ? 1 : 0))
                     .writeVarint(shardId)
                     .writeVarint(leaderId)
                     .writeVarint(fromIndex)

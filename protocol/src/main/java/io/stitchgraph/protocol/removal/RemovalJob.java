@@ -126,12 +126,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
 
     @Override
     public void runPausedRound(long version, List<Long> rankedLabels, Consumer<StageRequest.AnySwitch> next) {
-        int[] pendingCount = {2};
-        Runnable finishPart = () -> {
-            if (--pendingCount[0] == 0) {
-                next.accept(createSwitch(version, requireNonNull(pausedRound)));
-            }
-        };
+        Runnable finishPart = joinTwoParts(() -> next.accept(createSwitch(version, requireNonNull(pausedRound))));
         checkBans(version, finishPart);
         requireNonNull(planner).runRound(requireNonNull(reservation), version, rankedLabels, round -> {
             pausedRound = round;
@@ -189,7 +184,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
 
     private void startFullPlanner(long version, RemovalSet removals) {
         startPlanner(
-                new FullPlanner(context.view(), jobs, attempt, record.attempt().number(), removals, suspectIds),
+                new FullPlanner(context, jobs, attempt, record.attempt().number(), removals, suspectIds),
                 version,
                 removals);
     }
@@ -207,18 +202,37 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
         } else {
             planner.planRemoval(
                     version,
-                    labelCounts -> attempt.reserveLabels(labelCounts, reserved -> stageRules(reserved, removals)));
+                    labelCounts ->
+                            attempt.reserveLabels(labelCounts, reserved -> stageRemoval(reserved, version, removals)));
         }
     }
 
-    private void stageRules(StageCalls.Reservation reserved, RemovalSet removals) {
+    /** A local plan is short, and each of its rounds reads the same nodes again. So it is staged as it is, and the next round is the paused one. */
+    private void stageRemoval(StageCalls.Reservation reserved, long plannedVersion, RemovalSet removals) {
         reservation = reserved;
         var append = new StageRequest.AppendRules(
                 reserved.stageId(), Bytes.wrap(new ByteWriter().writeList(removals.rules(), RemovalRule::encode)));
+        Runnable finishPart = joinTwoParts(
+                planner instanceof LocalRemoval ? () -> attempt.runPausedRound(this) : () -> attempt.catchUp(this));
         attempt.<Boolean>callEachShard(
                 (shardId, callback) ->
                         gateway.getStageCalls().appendRules(shardId, append, attempt::isClosed, callback),
-                () -> attempt.catchUp(this));
+                finishPart);
+        if (planner instanceof LocalRemoval) {
+            runRound(plannedVersion, chunkCounts -> attempt.awaitChunks(chunkCounts, finishPart));
+        } else {
+            finishPart.run();
+        }
+    }
+
+    /** Returns a task whose second run runs next. */
+    private static Runnable joinTwoParts(Runnable next) {
+        int[] pendingCount = {2};
+        return () -> {
+            if (--pendingCount[0] == 0) {
+                next.run();
+            }
+        };
     }
 
     /** Runs next unless a listed node has a ban request from after its removal's request, up to version. */
@@ -279,11 +293,13 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
     }
 
     private StageRequest.SwitchRemoval createSwitch(long version, RemovalPlanner.Round round) {
-        IntFunction<Map<String, Long>> createCounts = index -> Map.of(
-                RemovalRequest.REMOVED_EDGE_COUNT,
-                round.edgeCounts()[index],
-                RemovalRequest.REMOVED_NODE_COUNT,
-                -round.changes().nodeCountChange());
+        IntFunction<Map<String, Long>> createCounts = index -> members.size() > 1
+                ? Map.of(RemovalRequest.REMOVED_EDGE_COUNT, round.edgeCounts()[index])
+                : Map.of(
+                        RemovalRequest.REMOVED_EDGE_COUNT,
+                        round.edgeCounts()[index],
+                        RemovalRequest.REMOVED_NODE_COUNT,
+                        -round.changes().nodeCountChange());
         return new StageRequest.SwitchRemoval(
                 new StageRequest.Switch(
                         requireNonNull(reservation).stageId(),

@@ -139,6 +139,10 @@ public final class StagingAttempt {
         }
     }
 
+    public void failOperation(String reason) {
+        listener.fail(reason);
+    }
+
     public void readFreshVersion(LongConsumer next) {
         gateway.readComponents(
                 List.of(),
@@ -221,7 +225,8 @@ public final class StagingAttempt {
         runLater(RETRY_NANOS, task);
     }
 
-    private void runPausedRound(Rounds rounds) {
+    /** Pauses the writes for one round and switches. If the pause ends first, it continues with {@link #catchUp}. */
+    public void runPausedRound(Rounds rounds) {
         enterPhase(Phase.SWITCHING);
         calls.pauseReports(
                 stageId,

@@ -2,12 +2,13 @@ package io.stitchgraph.protocol.removal.full;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.upload.StageCalls;
 import io.stitchgraph.protocol.job.Job;
 import io.stitchgraph.protocol.job.JobHost;
 import io.stitchgraph.protocol.job.WorkerPlanner;
 import io.stitchgraph.protocol.job.model.JobKind;
+import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.removal.plan.RemovalPlanner;
 import io.stitchgraph.protocol.removal.plan.RemovalSet;
 import io.stitchgraph.protocol.staging.StagingAttempt;
@@ -28,11 +29,12 @@ public final class FullPlanner implements RemovalPlanner {
     private final Job job;
     private final int ruleCount;
     private final int attemptNumber;
+    private final int heavyThreshold;
     private int[] labelCounts = {};
 
     /** Starts the workers. It avoids the servers in suspectIds, and appends to those if it fails. */
     public FullPlanner(
-            ClusterView view,
+            ServerContext context,
             JobHost jobs,
             StagingAttempt attempt,
             int attemptNumber,
@@ -40,12 +42,13 @@ public final class FullPlanner implements RemovalPlanner {
             SequencedSet<Integer> suspectIds) {
         this.attempt = attempt;
         this.attemptNumber = attemptNumber;
+        heavyThreshold = context.settings().heavyThreshold();
         ruleCount = removals.rules().size();
         var parameters = new ByteWriter();
         removals.encode(parameters);
         job = jobs.startJob(
                 JobKind.REMOVAL,
-                WorkerPlanner.assignShards(view, suspectIds),
+                WorkerPlanner.assignShards(context.view(), suspectIds),
                 parameters.toByteArray(),
                 failure -> attempt.handleFailure(failure, suspectIds));
     }
@@ -58,21 +61,15 @@ public final class FullPlanner implements RemovalPlanner {
     /** The first catch-up is the longest, so it precedes the reservation, and its units tell how many spares the later ones need. */
     @Override
     public void planRemoval(long version, Consumer<int[]> next) {
-        countUnits(
-                version,
-                plannedCounts -> attempt.readFreshVersion(newVersion -> countUnits(newVersion, unitCounts -> {
-                    labelCounts = new int[unitCounts.length];
-                    Arrays.setAll(labelCounts, shardId -> {
-                        long spareCount = MIN_SPARE_LABEL_COUNT
-                                + 2L * (unitCounts[shardId] - plannedCounts[shardId])
-                                + plannedCounts[shardId] / 64;
-                        return Math.clamp(
-                                unitCounts[shardId] + (spareCount << Math.min(attemptNumber - 1, MAX_SPARE_DOUBLINGS)),
-                                0,
-                                Integer.MAX_VALUE);
-                    });
-                    next.accept(labelCounts);
-                })));
+        runCommand(new RemovalCommand.Plan(version), (_, firstResults) -> {
+            int[] plannedCounts = readUnitCounts(firstResults);
+            attempt.readFreshVersion(newVersion -> runCommand(new RemovalCommand.Plan(newVersion), (_, results) -> {
+                int[] unitCounts = readUnitCounts(results);
+                labelCounts = new int[unitCounts.length];
+                Arrays.setAll(labelCounts, shardId -> addSpareLabels(plannedCounts[shardId], unitCounts[shardId]));
+                checkCapacity(results, () -> next.accept(labelCounts));
+            }));
+        });
     }
 
     @Override
@@ -99,11 +96,35 @@ public final class FullPlanner implements RemovalPlanner {
         job.close();
     }
 
-    private void countUnits(long version, Consumer<int[]> next) {
-        runCommand(
-                new RemovalCommand.Plan(version),
-                (_, results) -> next.accept(
-                        results.stream().mapToInt(ByteReader::readVarint32).toArray()));
+    private static int[] readUnitCounts(List<ByteReader> results) {
+        return results.stream().mapToInt(ByteReader::readVarint32).toArray();
+    }
+
+    private int addSpareLabels(int plannedCount, int unitCount) {
+        long spareCount = MIN_SPARE_LABEL_COUNT + 2L * (unitCount - plannedCount) + plannedCount / 64;
+        return Math.clamp(
+                unitCount + (spareCount << Math.min(attemptNumber - 1, MAX_SPARE_DOUBLINGS)), 0, Integer.MAX_VALUE);
+    }
+
+    /** Each node that moves or is removed gets a second record. A small removal fits the servers' reserve, so it works on a full cluster too. */
+    private void checkCapacity(List<ByteReader> results, Runnable next) {
+        long nodeCount = results.stream().mapToLong(ByteReader::readVarint).sum();
+        long keyBytes = results.stream().mapToLong(ByteReader::readVarint).sum();
+        if (nodeCount < heavyThreshold) {
+            next.run();
+            return;
+        }
+        long labelCount = Arrays.stream(labelCounts).asLongStream().sum();
+        attempt.callRoot(new OperationRequest.CheckCapacity(nodeCount, keyBytes, labelCount), answer -> {
+            if (answer.hasRemaining()) {
+                attempt.failOperation(
+                        ("the new records of the %d nodes that it moves or removes do not fit the memory or the disk of a server."
+                                        + " Add servers or memory, or remove less")
+                                .formatted(nodeCount));
+            } else {
+                next.run();
+            }
+        });
     }
 
     /** Passes the sums of the edge counts, and the rest of each result. */

@@ -12,7 +12,7 @@ sealed interface RemovalCommand {
     /** Only counts the matching edges. */
     record CountEdges(long version) implements RemovalCommand {}
 
-    /** Makes the state exact for version, from all edges the first time and then from the changes. The result has the number of units. */
+    /** Makes the state exact for version, from all edges the first time and then from the changes. The result has the number of units, and the count and bytes of the keys that change. */
     record Plan(long version) implements RemovalCommand {}
 
     /** Like {@link Plan}, and writes the state to the stage. The result has a {@link ShardSwitch}. */

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.removal.full;
 
 import static io.stitchgraph.protocol.job.Exchange.SLICE_SIZE;
 
+import io.stitchgraph.core.Keys;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
@@ -73,11 +74,7 @@ public final class RemovalProgram implements JobProgram {
                 edges -> {
                     switch (command) {
                         case RemovalCommand.CountEdges _ -> countEdges(edges);
-                        case RemovalCommand.Plan plan ->
-                            advanceState(
-                                    edges,
-                                    plan.version(),
-                                    () -> finishCommand(result -> result.writeVarint(state.getUnitCount())));
+                        case RemovalCommand.Plan plan -> advanceState(edges, plan.version(), this::reportSize);
                         case RemovalCommand.Stage stage ->
                             advanceState(edges, stage.version(), () -> stageChanges(stage));
                     }
@@ -153,6 +150,18 @@ public final class RemovalProgram implements JobProgram {
                                     null),
                             () -> new SplitPlan(worker, replica, labeler, state).planSplit(version, next));
                 });
+    }
+
+    private void reportSize() {
+        byte[] key = new byte[Keys.MAX_LENGTH];
+        long[] keyBytes = {0};
+        int keyCount = state.changedKeys.getLength();
+        worker.forEachIndex(
+                keyCount,
+                index -> keyBytes[0] += state.keys.readKey((int) state.changedKeys.get(index), key),
+                () -> finishCommand(result -> result.writeVarint(state.getUnitCount())
+                        .writeVarint(keyCount)
+                        .writeVarint(keyBytes[0])));
     }
 
     private void stageChanges(RemovalCommand.Stage stage) {

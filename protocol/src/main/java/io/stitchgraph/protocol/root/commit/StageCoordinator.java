@@ -11,7 +11,6 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
-import io.stitchgraph.protocol.message.VersionMarkers;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.root.state.RootStage;
@@ -65,7 +64,8 @@ final class StageCoordinator {
     void enqueueReport(RootCommand.Report report) {
         if (!isPaused) {
             commandQueue.accept(report);
-        } else if (report.resolvedVersion() != RootCommand.Report.NO_VERSION && !awaitsShipments()) {
+        } else if (report.resolvedVersion() != RootCommand.Report.NO_VERSION
+                && !(report.hasShipments() && isRemoval())) {
             heldReports
                     .computeIfAbsent(report.shardId(), _ -> new ArrayList<>())
                     .add(report);
@@ -148,19 +148,6 @@ final class StageCoordinator {
         OperationRecord record =
                 state.getOperations().findRecord(state.getStage().operationId());
         return record != null && record.getKind() == OperationKind.REMOVAL;
-    }
-
-    /**
-     * A removal reads the edges of the paused version, and any report may have a shipment of those. So until they are handed over,
-     * each report advances its cut at once, without a version. The switch would expire its writes anyway.
-     */
-    private boolean awaitsShipments() {
-        return isRemoval()
-                && (appliedCount < queuedCount
-                        || state.getShipping()
-                                        .computeStatus(new VersionMarkers(state.getVersion(), 0, List.of()), 0)
-                                        .computeLowestVersion()
-                                < state.getVersion());
     }
 
     private void answerReserve(Caller caller, StageRequest.Reserve reserve) {

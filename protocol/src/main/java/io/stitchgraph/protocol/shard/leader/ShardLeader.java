@@ -375,10 +375,12 @@ public final class ShardLeader {
             boolean isStage = unreported.getFirst().entry().isStage();
             long resolvedVersion = WriteBatch.NO_LOOKUPS;
             boolean hasWrites = false;
+            boolean hasShipments = false;
             var changes = new ByteWriter(256);
             do {
                 Committed committed = unreported.removeFirst();
                 reported.addLast(committed);
+                hasShipments |= !committed.entry().shipping().shipments().isEmpty();
                 for (WriteBatch batch : committed.entry().batches()) {
                     resolvedVersion = Math.min(resolvedVersion, batch.resolvedVersion());
                     batch.changes().appendTo(changes);
@@ -399,7 +401,8 @@ public final class ShardLeader {
                     last.index(),
                     last.term(),
                     hasWrites ? resolvedVersion : RootCommand.Report.NO_VERSION,
-                    Bytes.wrap(changes)));
+                    Bytes.wrap(changes),
+                    hasShipments));
             reportTimeout.runWithin(context.getTimeouts().extendTimeout(REPORT_TIMEOUT_NANOS));
         }
     }

@@ -14,12 +14,15 @@ import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Shipment;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
+import io.stitchgraph.protocol.shard.shipping.UnshippedEdges;
 import io.stitchgraph.protocol.shard.stage.ChunkFile;
 import io.stitchgraph.storage.edge.EdgeBatch;
 import io.stitchgraph.storage.edge.EdgeStore;
+import io.stitchgraph.storage.edge.RemovalRule;
 import io.stitchgraph.testkit.SimulatedCluster;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -199,6 +202,44 @@ class ShardLogTest {
 
         assertThat(damages).singleElement().asString().contains("label file");
         assertThat(restored.isRestored()).isFalse();
+    }
+
+    /** The rules wait in a checkpoint for their commit, and the outbox still has a copy of the removed edge. */
+    @Test
+    void appliesRestoredRulesToTheStoreAndToTheSalvageOfTheOutbox() {
+        Platform platform = cluster.getServer(0).start();
+        var partitioner = new Partitioner(1, 1);
+        ShardLog original = createLog(platform, partitioner, 0, "original");
+        assertThat(restoreLog(original, null)).isNull();
+        applyShippingEntry(original, 1, List.of(), List.of(createWrite(1), createWrite(2)), List.of());
+        applyShippingEntry(
+                original,
+                2,
+                List.of(new VersionAssignment(0, 1, TERM, SHIPPED_VERSION)),
+                List.of(),
+                List.of(createShipment(0, 1)));
+        var rule =
+                new RemovalRule.Edges(List.of(Edge.decode(createWrite(1).edges().openReader())));
+        applyStageRecord(
+                original,
+                3,
+                new StageRequest.AppendRules(
+                        4, Bytes.wrap(new ByteWriter().writeList(List.of(rule), RemovalRule::encode))));
+        ShardLog log = createLog(platform, partitioner, 0, "restored");
+        assertThat(restoreLog(log, writeCheckpoint(platform, original))).isNull();
+        var outbox = new UnshippedEdges(log, partitioner, 0);
+        assertThat(outbox.readSlice(new byte[0], 10).items()).hasSize(2);
+
+        applyStageRecord(log, 4, new StageRequest.CommitLoad(2, 4, 5));
+
+        assertThat(List.of(countEdges(log, 4), countEdges(log, 5))).containsExactly(1L, 0L);
+        assertThat(outbox.readSlice(new byte[0], 10).items())
+                .map(item -> item.edge().source()[0])
+                .containsExactly((byte) 'c');
+    }
+
+    private static void applyStageRecord(ShardLog log, long index, StageRequest.ShardRecord record) {
+        log.applyEntry(ShardEntry.decodeBytes(index, TERM, ShardEntry.encodeStageBytes(List.of(record), 0)));
     }
 
     private Directory writeCheckpoint(Platform platform, ShardLog log) {
