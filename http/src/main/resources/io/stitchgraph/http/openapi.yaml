@@ -1277,7 +1277,7 @@ components:
         componentCount: { type: integer, format: int64 }
         largestComponentSize: { type: integer, format: int64 }
         removedEdgeCount: { type: integer, format: int64 }
-        removedNodeCount: { type: integer, format: int64, description: Absent from a dry run. }
+        removedNodeCount: { type: integer, format: int64, description: Absent from a dry run and from a removal that shared its version. }
         mismatchCount: { type: integer, format: int64, description: "An audit passes if this is 0." }
         uncheckedReplicaCount: { type: integer, format: int64, description: The replicas that an audit could not reach. }
         findings: { type: array, items: { type: string }, description: An audit's first mismatches. }

@@ -184,7 +184,10 @@ final class RemovalRunner {
     }
 
     private static String describeResult(String verb, List<OperationStatus> operations) {
-        long nodeCount = sumCounts(operations, "removedNodeCount");
+        long nodeCount =
+                operations.stream().allMatch(operation -> operation.counts().containsKey("removedNodeCount"))
+                        ? sumCounts(operations, "removedNodeCount")
+                        : 0;
         long version = operations.stream()
                 .map(OperationStatus::version)
                 .filter(Objects::nonNull)
