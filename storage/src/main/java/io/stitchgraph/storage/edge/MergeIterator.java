@@ -20,9 +20,12 @@ final class MergeIterator {
 
     /** Each of positionedCursors must view an edge. */
     MergeIterator(List<RunCursor> positionedCursors) {
-        cursors = positionedCursors.toArray(RunCursor[]::new);
-        sortKeys =
-                positionedCursors.stream().mapToLong(cursor -> cursor.sortKey).toArray();
+        cursors = new RunCursor[positionedCursors.size()];
+        sortKeys = new long[cursors.length];
+        for (int index = 0; index < cursors.length; index++) {
+            cursors[index] = positionedCursors.get(index);
+            sortKeys[index] = cursors[index].sortKey;
+        }
         isExhausted = new boolean[cursors.length];
         isDuplicate = new boolean[cursors.length];
         losers = new int[cursors.length];

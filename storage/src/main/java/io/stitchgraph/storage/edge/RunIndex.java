@@ -21,14 +21,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dictionary null in a file of release 0.3.0
  * @param lastKey an upper bound of the sort keys
- * @param blocks one column of longs after another, each with a row for every block
+ * @param blocks a row of four longs for every block
  */
 record RunIndex(RunSummary summary, @Nullable BlockDictionary dictionary, long lastKey, MemorySegment blocks) {
     private static final int FIRST_KEY = 0;
     private static final int END_POSITION = 1;
     private static final int MIN_VERSION = 2;
     private static final int MAX_VERSION = 3;
-    private static final int ROW_BYTES = 4 * Long.BYTES;
+    private static final int COLUMN_COUNT = 4;
+    private static final int ROW_BYTES = COLUMN_COUNT * Long.BYTES;
+
+    /** Sort keys are nearly uniform, so each such probe saves several cache misses. A hub makes bisection necessary. */
+    private static final int INTERPOLATED_PROBE_COUNT = 6;
 
     /** Collects the blocks of a new file. */
     static final class Writer {
@@ -92,12 +96,20 @@ record RunIndex(RunSummary summary, @Nullable BlockDictionary dictionary, long l
     /** Returns the first block that can have sortKey or a higher one. */
     int findBlockIndex(long sortKey) {
         int low = 1;
-        for (int high = getBlockCount(); low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (getFirstKey(middle) < sortKey) {
-                low = middle + 1;
+        double lowKey = (double) getFirstKey(0);
+        double highKey = (double) lastKey;
+        for (int high = getBlockCount(), probeCount = 0; low < high; probeCount++) {
+            double fraction = ((double) sortKey - lowKey) / (highKey - lowKey);
+            int probe = probeCount < INTERPOLATED_PROBE_COUNT
+                    ? Math.clamp(low + (long) (int) (fraction * (high - low)), low, high - 1)
+                    : (low + high) >>> 1;
+            long key = getFirstKey(probe);
+            if (key < sortKey) {
+                low = probe + 1;
+                lowKey = (double) key;
             } else {
-                high = middle;
+                high = probe;
+                highKey = (double) key;
             }
         }
         return low - 1;
@@ -135,10 +147,10 @@ record RunIndex(RunSummary summary, @Nullable BlockDictionary dictionary, long l
     }
 
     private long getValue(int column, int blockIndex) {
-        return blocks.getAtIndex(JAVA_LONG, (long) column * getBlockCount() + blockIndex);
+        return blocks.getAtIndex(JAVA_LONG, (long) blockIndex * COLUMN_COUNT + column);
     }
 
     private void setValue(int column, int blockIndex, long value) {
-        blocks.setAtIndex(JAVA_LONG, (long) column * getBlockCount() + blockIndex, value);
+        blocks.setAtIndex(JAVA_LONG, (long) blockIndex * COLUMN_COUNT + column, value);
     }
 }

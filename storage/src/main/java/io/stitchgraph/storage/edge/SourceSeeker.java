@@ -9,11 +9,13 @@ final class SourceSeeker {
     private final EdgeSource source;
     private final List<Run> runs;
     private final @Nullable RunCursor[] cursors;
+    private final boolean[] isCandidate;
 
     SourceSeeker(EdgeSource source) {
         this.source = source;
         runs = source.listRuns();
         cursors = new RunCursor[runs.size()];
+        isCandidate = new boolean[runs.size()];
     }
 
     /** Returns the entries from bound on, of which only those of keys are complete. keys all have bound's source hash. */
@@ -25,9 +27,13 @@ final class SourceSeeker {
             minVersion = Math.min(
                     minVersion, source.history().removals().findLastListing(key, 0, key.length, source.version()));
         }
+        // No branch here depends on a filter, so their cache misses overlap.
+        for (int index = 0; index < cursors.length; index++) {
+            isCandidate[index] = runs.get(index).mayContainSource(sourceHash);
+        }
         List<RunCursor> matches = new ArrayList<>();
         for (int index = 0; index < cursors.length; index++) {
-            if (runs.get(index).mayContainSource(sourceHash)) {
+            if (isCandidate[index]) {
                 RunCursor cursor = openCursor(index);
                 cursor.setMinVersion(minVersion);
                 if (cursor.seekEdge(bound, EdgeView.getMaxSortKey(sourceHash))) {
