@@ -346,7 +346,7 @@ public final class ShardLeader {
                 break;
             }
         }
-        ShippingRecords records = shipping.createRecords(TARGET_ENTRY_BYTES);
+        ShippingRecords records = shipping.createRecords(byteCount);
         long index =
                 replica.appendEntry(ShardEntry.encodeBytes(unloggedAssignments, hasCompleteVersions, batches, records));
         if (index == Replica.NOT_APPENDED) {

@@ -34,8 +34,8 @@ final class Shipper {
     /** Every checkpoint encodes the whole outbox into one array, so a large heap must not raise its limit further. */
     private static final long MAX_OUTBOX_BYTES = 256 << 20;
 
-    /** A longer queue does not wait for the next round. */
-    private static final int FULL_SHIPMENT_BYTES = 128 << 10;
+    /** A longer queue does not wait for the next round. Larger shipments delay the payments that share their entries. */
+    private static final int FULL_SHIPMENT_BYTES = 16 << 10;
 
     // Rounds are spaced by the number of pairs of shards, which bounds the cluster's rate of shipments.
     private static final long ROUND_NANOS_PER_PAIR = 30_000;

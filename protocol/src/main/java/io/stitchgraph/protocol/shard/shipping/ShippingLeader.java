@@ -25,6 +25,10 @@ public final class ShippingLeader {
     /** Nothing waits for a trim or an edge version, so they start an entry only after this delay. */
     private static final long RECORD_DELAY_NANOS = 500 * MILLISECOND;
 
+    // The bounds of the bytes of shipments at which an entry takes no further one.
+    private static final int MIN_TARGET_BYTES = 16 << 10;
+    private static final int MAX_TARGET_BYTES = 1 << 20;
+
     private final Shipper shipper;
     private final ShipmentReceiver receiver;
     private final LongSupplier edgeVersion;
@@ -96,8 +100,13 @@ public final class ShippingLeader {
         return areRecordsDue || receiver.hasQueuedShipments() || shipper.needsTrims();
     }
 
-    /** Returns the records for the next entry, with shipments of about targetBytes at most. */
-    public ShippingRecords createRecords(int targetBytes) {
+    /**
+     * Returns the records for the next entry, which has writeBytes of writes. Those wait for its shipments, so it takes only
+     * what matches their size or halves the queue.
+     */
+    public ShippingRecords createRecords(int writeBytes) {
+        int targetBytes = Math.clamp(
+                Math.max(2L * writeBytes, receiver.getPendingBytes() / 2), MIN_TARGET_BYTES, MAX_TARGET_BYTES);
         return new ShippingRecords(
                 receiver.listQueuedShipments(targetBytes), shipper.listUnloggedTrims(), edgeVersion.getAsLong());
     }
