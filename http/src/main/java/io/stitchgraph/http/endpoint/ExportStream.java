@@ -1,7 +1,11 @@
 package io.stitchgraph.http.endpoint;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.stitchgraph.http.request.ApiError;
+import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.transport.Exchange;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
@@ -13,8 +17,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams one export as JSON Lines. It holds one chunk at a time and fetches the next only after the socket has accepted
- * the previous one. The status is sent after the first chunk, so an early failure is an ordinary error response. A later
+ * Streams one export as JSON Lines. It fetches one chunk ahead of the one that the socket has not accepted yet. The status
+ * is sent after the first chunk, so an early failure is an ordinary error response. A later
  * failure closes the connection before the last line. Owned by the exchange's HTTP thread.
  */
 final class ExportStream {
@@ -87,6 +91,7 @@ final class ExportStream {
         if (lineCount > 0 || isSilent) {
             outputMillis = exchange.getElapsedMillis();
         }
+        Runnable onWritten = next == null ? this::fetchBlocks : prefetchChunk(next);
         exchange.serializeJson(
                 lineCount,
                 json -> {
@@ -95,7 +100,7 @@ final class ExportStream {
                     }
                     GraphJson.writeExportLines(json, chunk);
                 },
-                lines -> exchange.writeStream(lines, () -> fetchChunk(next)));
+                lines -> exchange.writeStream(lines, onWritten));
     }
 
     /** A block belongs to no shard, so the first shard's export has them all. */
@@ -157,12 +162,52 @@ final class ExportStream {
         json.writeRaw('\n');
     }
 
-    private void fetchChunk(ExportChunk.@Nullable Position position) {
-        if (position == null) {
-            fetchBlocks();
-        } else {
-            exchange.callService(
-                    callback -> service.continueExport(position, timeoutMillis, callback), this::sendChunk);
+    /** Returns the task that sends the chunk at position once it has arrived. A failure also waits for that task. */
+    private Runnable prefetchChunk(ExportChunk.Position position) {
+        var prefetch = new Prefetch();
+        exchange.<Runnable>callService(
+                callback -> service.continueExport(position, timeoutMillis, new Callback<>() {
+                    @Override
+                    public void handleSuccess(ExportChunk chunk) {
+                        callback.handleSuccess(() -> sendChunk(chunk));
+                    }
+
+                    @Override
+                    public void handleFailure(ErrorCode code, String message) {
+                        callback.handleSuccess(
+                                () -> exchange.fail(new ApiException(ApiError.fromErrorCode(code), message)));
+                    }
+
+                    @Override
+                    public boolean isAbandoned() {
+                        return callback.isAbandoned();
+                    }
+                }),
+                prefetch::handleArrival);
+        return prefetch::handleWritten;
+    }
+
+    /** Runs a step once it has arrived and the previous chunk is written, in either order. */
+    private final class Prefetch {
+        private @Nullable Runnable step;
+        private boolean isWritten;
+
+        void handleArrival(Runnable arrivedStep) {
+            step = arrivedStep;
+            if (isWritten) {
+                arrivedStep.run();
+            }
+        }
+
+        void handleWritten() {
+            isWritten = true;
+            try {
+                if (step != null) {
+                    step.run();
+                }
+            } catch (RuntimeException failure) {
+                exchange.fail(failure);
+            }
         }
     }
 }
