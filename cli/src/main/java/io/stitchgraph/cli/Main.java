@@ -25,6 +25,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -41,27 +42,7 @@ import picocli.CommandLine.ScopeType;
         name = "stitchgraph",
         description = "A sharded, replicated graph store with exact, versioned connectivity queries.",
         synopsisSubcommandLabel = "COMMAND",
-        footer = "%nSet STITCHGRAPH_DEBUG=1 to print the stack trace of a failure.",
-        subcommands = {
-            // One class on each line.
-            ClusterCommand.class,
-            ServerCommand.class,
-            ImportCommand.class,
-            ExportCommand.class,
-            ConnectedCommand.class,
-            ComponentCommand.class,
-            MembersCommand.class,
-            NeighborsCommand.class,
-            PathCommand.class,
-            BanCommand.Ban.class,
-            BanCommand.Unban.class,
-            HubsCommand.class,
-            RemoveCommand.class,
-            UnblockCommand.class,
-            StatusCommand.class,
-            AuditCommand.class,
-            OperationsCommand.class,
-        })
+        footer = "%nSet STITCHGRAPH_DEBUG=1 to print the stack trace of a failure.")
 public final class Main {
     @Option(
             names = {"-h", "--help"},
@@ -75,8 +56,13 @@ public final class Main {
 
     private Main() {}
 
+    /** Building the model of a command takes reflection, so a run builds only that of its own. */
     public static void main(String[] arguments) {
-        runAndExit(createCommandLine(), arguments);
+        List<Class<?>> namedCommands = listCommands().stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        runAndExit(createParser(namedCommands.isEmpty() ? listCommands() : namedCommands), arguments);
     }
 
     public static void runAndExit(CommandLine commandLine, String[] arguments) {
@@ -94,8 +80,35 @@ public final class Main {
     }
 
     public static CommandLine createCommandLine(List<Class<?>> extraCommands) {
+        return createParser(
+                Stream.concat(listCommands().stream(), extraCommands.stream()).toList());
+    }
+
+    /** No constant, because a server initializes this class and its class path lacks most of these. */
+    private static List<Class<?>> listCommands() {
+        return List.of(
+                ClusterCommand.class,
+                ServerCommand.class,
+                ImportCommand.class,
+                ExportCommand.class,
+                ConnectedCommand.class,
+                ComponentCommand.class,
+                MembersCommand.class,
+                NeighborsCommand.class,
+                PathCommand.class,
+                BanCommand.Ban.class,
+                BanCommand.Unban.class,
+                HubsCommand.class,
+                RemoveCommand.class,
+                UnblockCommand.class,
+                StatusCommand.class,
+                AuditCommand.class,
+                OperationsCommand.class);
+    }
+
+    private static CommandLine createParser(List<Class<?>> commands) {
         var commandLine = new CommandLine(new Main());
-        extraCommands.forEach(commandLine::addSubcommand);
+        commands.forEach(commandLine::addSubcommand);
         commandLine.getCommandSpec().version("stitchgraph " + Release.NAME);
         return configureParser(commandLine);
     }
