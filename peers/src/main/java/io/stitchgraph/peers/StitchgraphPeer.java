@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
-/** Stitchgraph through its public client. Edges cannot be removed, so each load is a further copy with other keys. */
+/** Stitchgraph through its public client. Each load is a further copy with other keys. */
 final class StitchgraphPeer implements Peer {
     private static final int MAX_WRITE_CALLS = 10;
 

@@ -74,6 +74,30 @@ class ConsoleIT {
     }
 
     @Test
+    void removesAndBlocksAHubOnlyAfterTheConfirmation() throws Exception {
+        writeGiant();
+        openPage(0, "hubs.html");
+        browser.waitForTexts("#largest tbody tr:first-child td", "ip:carrier", "70,000", "Remove…");
+        browser.click("#largest button");
+        browser.waitForTexts("dialog .primary", "Remove 70,000 edges");
+        browser.click("dialog button[type=button]");
+        openPage(1, "?node=account:1");
+        browser.click(".node.hub");
+        browser.click("#remove");
+        browser.waitForTexts("dialog .primary", "Remove 70,000 edges");
+
+        browser.click("dialog .primary");
+
+        browser.waitForTextContaining("#action-result", "70,000 edges removed, and the key is blocked.");
+        browser.waitForTexts("#degree, #member-range", "no such node", "1–4 of 4");
+        try (var client = new StitchgraphClient(new ClientOptions(cluster.getUrls()))) {
+            var edges = List.of(new Edge("account:1", "ip:carrier"));
+            assertThat(client.writeEdgesSkippingInvalid(edges, List.of()).skippedEdges())
+                    .containsExactly(0);
+        }
+    }
+
+    @Test
     void saysWhetherTheClusterServesWhileItsServersDie() throws Exception {
         openPage(0, "cluster.html");
         browser.waitForTexts("#service.good", "The cluster serves checks.");
