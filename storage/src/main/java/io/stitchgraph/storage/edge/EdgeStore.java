@@ -497,11 +497,13 @@ public final class EdgeStore implements AutoCloseable {
     }
 
     private void submitSteps(Executor worker, List<NeighborhoodQuery> queries) {
+        NeighborhoodCache.Table cache =
+                isReadable() ? content.getNeighborhoodCache().openTable() : null;
         submitRead(
                 worker,
                 () -> createKeySource(0),
                 source -> {
-                    NeighborhoodQuery.readSteps(queries, source, context.limits.maxReadCost());
+                    NeighborhoodQuery.readSteps(queries, source, cache, context.limits.maxReadCost());
                     return queries;
                 },
                 _ -> {

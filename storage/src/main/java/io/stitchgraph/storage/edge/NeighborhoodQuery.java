@@ -21,6 +21,8 @@ final class NeighborhoodQuery {
     private final Consumer<@Nullable ByteWriter> callback;
     private int remainingCost;
     private boolean isComplete;
+    private NeighborhoodCache.@Nullable Table cache;
+    private final ByteWriter cacheRecord = new ByteWriter(256);
 
     // The request in progress.
     private final ByteWriter page = new ByteWriter(256);
@@ -28,6 +30,7 @@ final class NeighborhoodQuery {
     private int sourceHash;
     private long maxDegree;
     private int pageBytes;
+    private boolean isFirstPage;
     private long degree;
     private byte[] nextPagePosition = EdgeView.EMPTY;
 
@@ -43,11 +46,13 @@ final class NeighborhoodQuery {
     }
 
     /** Runs a step of each query on the runs of source, whose version is ignored. Queries of one version share their cursors. */
-    static void readSteps(List<NeighborhoodQuery> queries, EdgeSource source, int maxCost) {
+    static void readSteps(
+            List<NeighborhoodQuery> queries, EdgeSource source, NeighborhoodCache.@Nullable Table cache, int maxCost) {
         Long2ObjectMap<SourceSeeker> seekersByVersion = new Long2ObjectArrayMap<>();
         for (NeighborhoodQuery query : queries) {
             var versionSource = new EdgeSource(
                     source.chunks(), source.files(), source.history(), query.version, source.partitioner());
+            query.cache = cache;
             query.isComplete = query.readStep(
                     versionSource,
                     seekersByVersion.computeIfAbsent(query.version, _ -> new SourceSeeker(versionSource)),
@@ -71,8 +76,12 @@ final class NeighborhoodQuery {
     private boolean readStep(EdgeSource source, SourceSeeker seeker, int maxCost) {
         remainingCost = maxCost;
         while (position != null || (requests.hasRemaining() && results.getLength() < maxResultBytes)) {
-            if (!readNode(source, seeker, position == null ? startRequest(source.partitioner()) : position)) {
-                return false;
+            EdgeView start = position == null ? startRequest(source.partitioner()) : position;
+            if (position != null || !readCachedNode(source, seeker, start)) {
+                if (!readNode(source, seeker, start)) {
+                    return false;
+                }
+                addToCache();
             }
             boolean isHub = degree > maxDegree;
             results.writeVarint(degree)
@@ -94,7 +103,37 @@ final class NeighborhoodQuery {
         page.truncate(0);
         nextPagePosition = EdgeView.EMPTY;
         byte[] start = requests.readBytes();
+        isFirstPage = start.length == 0;
         return start.length == 0 ? EdgeView.createLowerBound(sourceHash) : Positions.decodePosition(start);
+    }
+
+    /** Returns false unless the cache has the node at a version since which it has had no entry, and no removal has come. */
+    private boolean readCachedNode(EdgeSource source, SourceSeeker seeker, EdgeView start) {
+        ByteReader record = cache == null || !isFirstPage ? null : cache.findRecord(key, sourceHash, cacheRecord);
+        if (record == null) {
+            return false;
+        }
+        long cachedVersion = record.readVarint();
+        long cachedDegree = record.readVarint();
+        if (cachedVersion > version
+                || cachedVersion < source.history().removals().getLastVersion()
+                || cachedDegree > maxDegree
+                || record.getRemaining() > pageBytes
+                || (cachedVersion < version && seeker.mayHaveEntries(start, cachedVersion + 1))) {
+            return false;
+        }
+        degree = cachedDegree;
+        page.writeRaw(record.getArray(), record.getPosition(), record.getRemaining());
+        return true;
+    }
+
+    private void addToCache() {
+        boolean isWholeNode = isFirstPage && pageBytes > 0 && degree <= maxDegree && nextPagePosition.length == 0;
+        if (cache != null && isWholeNode && page.getLength() <= NeighborhoodCache.Table.MAX_ENTRY_BYTES) {
+            cacheRecord.truncate(0);
+            cacheRecord.writeBytes(key).writeVarint(version).writeVarint(degree);
+            cache.addRecord(sourceHash, cacheRecord.writeRaw(page.getArray(), 0, page.getLength()));
+        }
     }
 
     /** Returns false if the step has ended first. */

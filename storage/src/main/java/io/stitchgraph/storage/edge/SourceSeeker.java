@@ -44,6 +44,22 @@ final class SourceSeeker {
         return new MergeIterator(matches);
     }
 
+    /** Returns false only if the source hash of bound has no entry with a version from minVersion to that of the read. */
+    boolean mayHaveEntries(EdgeView bound, long minVersion) {
+        int sourceHash = EdgeView.getSourceHash(bound.sortKey);
+        for (int index = 0; index < cursors.length; index++) {
+            if (runs.get(index).mayContainSource(sourceHash)) {
+                RunCursor cursor = openCursor(index);
+                cursor.setMinVersion(minVersion);
+                if (cursor.seekEdge(bound, EdgeView.getMaxSortKey(sourceHash))
+                        && EdgeView.getSourceHash(cursor.sortKey) == sourceHash) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Adds to entry the versions that any run has of its edge. */
     void addStoredVersions(EdgeView entry) {
         for (int index = 0; index < cursors.length; index++) {

@@ -35,6 +35,7 @@ final class StoreContent {
     private final BooleanSupplier isCheckpointInTransfer;
     private final RunSet mainSet;
     private final RepeatCache repeatCache;
+    private final NeighborhoodCache neighborhoodCache;
     private final SortedMap<Long, RunSet> setsByStageId = new TreeMap<>();
     /** Stages that are readable, and join mainSet once they are flushed. */
     private final List<RunSet> committedSets = new ArrayList<>();
@@ -69,6 +70,7 @@ final class StoreContent {
             filterCaches.put(kind, new FilterCache(context, scope, kind, this::listFiles));
         }
         repeatCache = new RepeatCache(context, scope);
+        neighborhoodCache = new NeighborhoodCache(context);
         mainSet = new RunSet(context, scope, this, /* isStage= */ false);
     }
 
@@ -91,6 +93,10 @@ final class StoreContent {
 
     RepeatCache getRepeatCache() {
         return repeatCache;
+    }
+
+    NeighborhoodCache getNeighborhoodCache() {
+        return neighborhoodCache;
     }
 
     EdgeHistory getHistory() {
@@ -295,6 +301,7 @@ final class StoreContent {
         listSets().forEach(RunSet::stopWork);
         filterCaches.values().forEach(FilterCache::dropFilters);
         repeatCache.dropTable();
+        neighborhoodCache.dropTable();
         List<RunFile> openFiles = new ArrayList<>(listFiles());
         openFiles.addAll(retiredFiles);
         context.runAfterPendingTasks(() -> openFiles.forEach(RunFile::closeFile));

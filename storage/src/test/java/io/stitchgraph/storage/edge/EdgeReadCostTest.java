@@ -62,6 +62,40 @@ class EdgeReadCostTest {
     }
 
     @Test
+    void readsCachedNodeAgainOnlyAfterItsNextEntryOrRemoval() {
+        fixture.addBatch(createBatch(1, createStar("node", 0, 3)));
+        fixture.writeCheckpoint("first");
+        loadFilters();
+        assertThat(countReads(() -> readNode("node", 1))).isPositive();
+        fixture.addBatch(createBatch(2, createStar("other", 0, 3)));
+
+        assertThat(countReads(() -> assertThat(readNode("node", 2).edges()).hasSize(3)))
+                .isZero();
+
+        fixture.addBatch(createBatch(3, createStar("node", 3, 1)));
+        assertThat(readNode("node", 3).edges()).hasSize(4);
+        assertThat(readNode("node", 2).edges()).hasSize(3);
+        fixture.store.addRemoval(new Removal(4, List.of(new RemovalRule.Nodes(List.of("node".getBytes(UTF_8))))));
+        assertThat(readNode("node", 4).edges()).isEmpty();
+    }
+
+    /** The nodes take several times the cache's first size. */
+    @Test
+    void readsRightEdgesWhileCacheWrapsAndGrows() {
+        List<TextEdge> edges = createStar("hub", 0, 5000);
+        fixture.addBatch(createBatch(1, edges));
+        List<String> keys = IntStream.range(0, edges.size())
+                .mapToObj(index -> "leaf:" + index)
+                .toList();
+
+        for (int pass = 0; pass < 3; pass++) {
+            assertThat(fixture.readNeighborhoods(keys, 1, MAX_DEGREE, 1000, Integer.MAX_VALUE))
+                    .map(node -> node.edges().getFirst().edge())
+                    .isEqualTo(edges);
+        }
+    }
+
+    @Test
     void sortsEachUnflushedEdgeOnlyFewTimesForManyReads() {
         var tail = new Tail(_ -> {}, _ -> {});
         Set<Chunk> sortedParts = new HashSet<>();
