@@ -66,9 +66,10 @@ public final class StoredHistory {
         addSegment(new Segment(version, List.copyOf(removals), export));
     }
 
-    /** Adds an unblock that has reported version. Writes after that version may name keys. */
+    /** Adds an unblock that has reported version. Writes after that version may name keys, unless the next one blocks them again. */
     public void addUnblock(Collection<String> keys, long version) {
-        keys.forEach(key -> addChange(blockChanges, key, version + 1, false));
+        keys.forEach(
+                key -> blockChanges.computeIfAbsent(key, _ -> new TreeMap<>()).putIfAbsent(version + 1, false));
     }
 
     Collection<Segment> getSegments() {
