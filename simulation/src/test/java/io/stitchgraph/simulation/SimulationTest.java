@@ -39,6 +39,8 @@ class SimulationTest {
                         "calls_unavailable",
                         "calls_deadline_exceeded")
                 .contains("loads_done", "loads_failed", "load_retries", "audits_done")
+                .contains("removals_of_edges", "removals_of_nodes", "removals_of_versions", "removals_of_load")
+                .contains("removals_failed", "removal_retries", "dry_runs_done", "unblocks_done")
                 .contains(
                         "stops_in_full_merge",
                         "stops_in_migration",

@@ -21,6 +21,7 @@ import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.simulation.Remover.Selection;
+import io.stitchgraph.testkit.DiskEditor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,6 +170,21 @@ class SplitTest {
         assertThat(countMembers(firstPage)).isEqualTo(leafCount + 1);
         assertThat(countMembers(readPage(new ListingStart.Node(Keys.encodeKey("hub"), false, ReadMode.FRESH))))
                 .isEqualTo(leafCount + 1 - 10_000);
+    }
+
+    @Test
+    void replaysSmallRemovalWithoutAFileOfChunks() {
+        writeEdges(List.of(createEdge("a", "b"), createEdge("b", "c")));
+        removeEdges(createEdge("b", "c"));
+        script.runFor(Duration.ofSeconds(3));
+        for (int serverId : script.cluster.getServerIds()) {
+            script.getServer(serverId).crash();
+            assertThat(new DiskEditor(script.getServer(serverId).getDisk()).listPaths(".*shared-labels-.*"))
+                    .isEmpty();
+        }
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+
+        assertThat(readNode("c").size()).isEqualTo(1);
     }
 
     /** One of the two keeps a label whose home is the other's shard. */

@@ -2,6 +2,7 @@ package io.stitchgraph.core.delta;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,17 @@ public sealed interface StageDelta {
     /** Discards the open stage. */
     record Drop() implements StageDelta {}
 
-    /** Makes the chunks of the open stage, and the staged edges of operationId, part of this version. */
-    record Activate(long stageId, long operationId, int chunkCount) implements StageDelta {}
+    /**
+     * Makes the chunks of the open stage, and the staged edges of operationId, part of this version.
+     *
+     * @param chunkCount the chunks in the shard's log
+     * @param inlineChunks those that follow them, and are stored only in this delta
+     */
+    record Activate(long stageId, long operationId, int chunkCount, List<byte[]> inlineChunks) implements StageDelta {
+        public Activate(long stageId, long operationId, int chunkCount) {
+            this(stageId, operationId, chunkCount, List.of());
+        }
+    }
 
     /** Returns null if the remaining bytes of deltas are ordinary records, and otherwise consumes them. */
     static @Nullable StageDelta decodeIfPresent(ByteReader deltas) {
@@ -34,7 +44,12 @@ public sealed interface StageDelta {
         return switch (deltas.readVarintBelow(FIRST_TAG + 3) - FIRST_TAG) {
             case 0 -> new Reserve(deltas.readVarint32(), deltas.readVarint32());
             case 1 -> new Drop();
-            default -> new Activate(deltas.readVarint(), deltas.readLong(), deltas.readVarint32());
+            default ->
+                new Activate(
+                        deltas.readVarint(),
+                        deltas.readLong(),
+                        deltas.readVarint32(),
+                        deltas.hasRemaining() ? deltas.readList(ByteReader::readBytes) : List.of());
         };
     }
 
@@ -44,11 +59,16 @@ public sealed interface StageDelta {
             case Reserve(int firstSequence, int labelCount) ->
                 writer.writeByte(FIRST_TAG).writeVarint(firstSequence).writeVarint(labelCount);
             case Drop() -> writer.writeByte(FIRST_TAG + 1);
-            case Activate(long stageId, long operationId, int chunkCount) ->
+            case Activate(long stageId, long operationId, int chunkCount, List<byte[]> inlineChunks) -> {
                 writer.writeByte(FIRST_TAG + 2)
                         .writeVarint(stageId)
                         .writeLong(operationId)
                         .writeVarint(chunkCount);
+                // The root's log entries of earlier releases must yield the same deltas as then.
+                if (!inlineChunks.isEmpty()) {
+                    writer.writeList(inlineChunks, (chunk, out) -> out.writeBytes(chunk));
+                }
+            }
         }
         return writer.toByteArray();
     }

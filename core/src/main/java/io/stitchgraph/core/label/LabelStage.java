@@ -103,6 +103,11 @@ public final class LabelStage {
             throw new IllegalStateException("stageId=" + stageId + " takes no chunks");
         }
         finishCleanup();
+        addRecords(chunk);
+        chunkCount++;
+    }
+
+    private void addRecords(byte[] chunk) {
         var records = new ByteReader(chunk);
         switch (records.readVarintBelow(ChunkWriter.SUCCESSOR_CHUNK + 1)) {
             case ChunkWriter.DEFERRED_CHUNK -> addDeferredRecords(records);
@@ -112,7 +117,6 @@ public final class LabelStage {
             }
             default -> split.addChunk(records);
         }
-        chunkCount++;
     }
 
     /**
@@ -127,6 +131,7 @@ public final class LabelStage {
         if (!isActivating) {
             isActivating = true;
             finishCleanup();
+            activate.inlineChunks().forEach(this::addRecords);
             forest.activateHiddenRecords(version);
             summaries.activateHiddenSummaries(version);
             split.activate(version);

@@ -267,8 +267,13 @@ public sealed interface StageRequest extends GroupRequest {
         }
     }
 
-    /** The switch of a removal. It also completes sharingResults and applies blocks, and has no effect if one of those operations has ended. */
-    record SwitchRemoval(Switch labels, List<SharingResult> sharingResults, BlockChange blocks) implements AnySwitch {
+    /** The switch of a removal. It also completes sharingResults and applies blocks, and has no effect if one of those operations has ended.
+     *
+     * @param inlineChunks for each shard, the chunks that follow those in its log
+     */
+    record SwitchRemoval(
+            Switch labels, List<SharingResult> sharingResults, BlockChange blocks, List<List<byte[]>> inlineChunks)
+            implements AnySwitch {
         /** The result of a further removal. */
         public record SharingResult(long operationId, OperationResult result) {}
 
@@ -276,7 +281,8 @@ public sealed interface StageRequest extends GroupRequest {
             return new SwitchRemoval(
                     Switch.decode(reader),
                     reader.readList(in -> new SharingResult(in.readVarint(), OperationResult.decode(in))),
-                    BlockChange.decode(reader));
+                    BlockChange.decode(reader),
+                    reader.readList(in -> in.readList(ByteReader::readBytes)));
         }
 
         @Override
@@ -285,6 +291,8 @@ public sealed interface StageRequest extends GroupRequest {
             writer.writeList(
                     sharingResults, (sharing, out) -> sharing.result().encode(out.writeVarint(sharing.operationId())));
             blocks.encode(writer);
+            writer.writeList(
+                    inlineChunks, (chunks, list) -> list.writeList(chunks, (chunk, out) -> out.writeBytes(chunk)));
         }
     }
 

@@ -312,6 +312,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
                                 members.get(index).operationId(),
                                 new OperationResult(version + 1, createCounts.apply(index), List.of())))
                         .toList(),
-                blocks);
+                blocks,
+                round.inlineChunks());
     }
 }

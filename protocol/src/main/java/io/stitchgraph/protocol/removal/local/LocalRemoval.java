@@ -7,10 +7,12 @@ import io.stitchgraph.protocol.gateway.search.GraphReader;
 import io.stitchgraph.protocol.gateway.upload.StageCalls;
 import io.stitchgraph.protocol.removal.plan.RemovalPlanner;
 import io.stitchgraph.protocol.removal.plan.RemovalSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ public final class LocalRemoval implements RemovalPlanner {
     /** An estimate of the heap that the search needs for a node. */
     private static final int KNOWN_NODE_BYTES = 256;
 
+    private static final int MAX_INLINE_BYTES = 256 << 10;
     private static final long READ_TIMEOUT_MILLIS = 60_000;
 
     private final ServerContext context;
@@ -35,6 +38,10 @@ public final class LocalRemoval implements RemovalPlanner {
     private final Runnable onTooLarge;
     private final Consumer<String> onFailure;
     private final int[] chunkCounts;
+
+    /** For each shard, the chunks that follow those in its log. */
+    private final List<List<byte[]>> inlineChunks;
+
     private int[] labelCounts = {};
     private @Nullable SplitStager stager;
     private boolean isClosed;
@@ -65,6 +72,9 @@ public final class LocalRemoval implements RemovalPlanner {
         int maxChangeCount = Math.min(MAX_CHANGE_COUNT, context.settings().windowEntryCount() / 2);
         limits = new SplitSearch.Limits((int) Math.min(MAX_KNOWN_NODE_COUNT, nodeBudget), maxChangeCount);
         chunkCounts = new int[context.settings().shardCount()];
+        inlineChunks = Stream.<List<byte[]>>generate(ArrayList::new)
+                .limit(chunkCounts.length)
+                .toList();
     }
 
     /** A count keeps no node, so it has no limit. */
@@ -100,9 +110,16 @@ public final class LocalRemoval implements RemovalPlanner {
                 onFailure.accept("new writes have used up its spare labels");
                 return;
             }
+            for (int shardId = 0; shardId < chunkCounts.length; shardId++) {
+                inlineChunks.get(shardId).addAll(staged.chunks().get(shardId));
+            }
             PendingCalls.runStep(
-                    pending -> appendChunks(reservation.stageId(), staged.chunks(), pending),
-                    () -> next.accept(new Round(chunkCounts.clone(), staged.changes(), matches.countByRule())));
+                    pending -> appendChunksIfLarge(reservation.stageId(), pending),
+                    () -> next.accept(new Round(
+                            chunkCounts.clone(),
+                            staged.changes(),
+                            matches.countByRule(),
+                            inlineChunks.stream().map(List::copyOf).toList())));
         });
     }
 
@@ -129,16 +146,26 @@ public final class LocalRemoval implements RemovalPlanner {
         gateway.getSearches().readGraph(version, READ_TIMEOUT_MILLIS, body, createCallback(next));
     }
 
-    private void appendChunks(long stageId, List<List<byte[]>> chunks, PendingCalls pending) {
+    /** Chunks in a shard's log take a commit and a file, which stays in every checkpoint. So a few go with the switch. */
+    private void appendChunksIfLarge(long stageId, PendingCalls pending) {
+        long byteCount = inlineChunks.stream()
+                .flatMap(List::stream)
+                .mapToLong(chunk -> chunk.length)
+                .sum();
+        if (byteCount <= Math.min(MAX_INLINE_BYTES, context.settings().checkpointBytes() / 32)) {
+            return;
+        }
         for (int shardId = 0; shardId < chunkCounts.length; shardId++) {
+            List<byte[]> chunks = List.copyOf(inlineChunks.get(shardId));
+            inlineChunks.get(shardId).clear();
             int firstIndex = chunkCounts[shardId];
-            chunkCounts[shardId] += chunks.get(shardId).size();
+            chunkCounts[shardId] += chunks.size();
             gateway.getStageCalls()
                     .appendChunks(
                             stageId,
                             shardId,
                             firstIndex,
-                            chunks.get(shardId),
+                            chunks,
                             () -> isClosed,
                             createCallback(pending.addCall(_ -> {})));
         }

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.removal.plan;
 
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.protocol.gateway.upload.StageCalls;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -15,9 +16,14 @@ public interface RemovalPlanner {
      *
      * @param chunkCounts for each shard, the chunks of all rounds so far, which are committed in its log
      * @param edgeCounts for each rule, the edges that it takes
+     * @param inlineChunks for each shard, further chunks, which the switch carries
      */
     @SuppressWarnings("ArrayRecordComponent") // No round is compared or modified.
-    record Round(int[] chunkCounts, StitcherSwitch changes, long[] edgeCounts) {}
+    record Round(int[] chunkCounts, StitcherSwitch changes, long[] edgeCounts, List<List<byte[]>> inlineChunks) {
+        public Round(int[] chunkCounts, StitcherSwitch changes, long[] edgeCounts) {
+            this(chunkCounts, changes, edgeCounts, Collections.nCopies(chunkCounts.length, List.of()));
+        }
+    }
 
     /** Passes, for each rule, the number of the edges of version that it takes. */
     void countEdges(long version, Consumer<long[]> next);

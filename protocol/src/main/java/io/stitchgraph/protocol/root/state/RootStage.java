@@ -90,7 +90,12 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
                                 createEffects(
                                         firstSequences.length,
                                         shardId -> new StageDelta.Activate(
-                                                stageId, operationId, request.chunkCounts()[shardId]),
+                                                stageId,
+                                                operationId,
+                                                request.chunkCounts()[shardId],
+                                                any instanceof StageRequest.SwitchRemoval removal
+                                                        ? removal.inlineChunks().get(shardId)
+                                                        : List.of()),
                                         stitcher.applySwitch(version + 1, request.changes())));
             }
             case StageRequest.DropStage _
