@@ -112,7 +112,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         gossip = new PlacementGossip(context);
         readVersions = new ReadVersions(context, rootLink);
         gateway = new Gateway(context, readVersions, this);
-        gatewayLoops = new GatewayLoops(context, gateway, readVersions, this::acceptsWrites);
+        gatewayLoops = new GatewayLoops(context, gateway, readVersions, this::acceptsWrites, this::findServingShard);
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink, gateway.getGroupCaller());

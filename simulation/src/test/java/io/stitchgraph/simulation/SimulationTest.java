@@ -27,7 +27,13 @@ class SimulationTest {
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
 
         assertThat(totals.keySet())
-                .contains("expired_reports", "heavy_cache_hits", "relayed_frames", "delta_fetches", "hedged_lookups")
+                .contains(
+                        "expired_reports",
+                        "heavy_cache_hits",
+                        "relayed_frames",
+                        "delta_fetches",
+                        "hedged_lookups",
+                        "concurrent_lookups")
                 .contains(
                         "checkpoints_transferred",
                         "checkpoints_discarded",

@@ -8,6 +8,7 @@ import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.memory.HashIndex;
 import io.stitchgraph.core.memory.ImageReader;
 import io.stitchgraph.core.memory.ImageWriter;
 import io.stitchgraph.core.memory.PagedArena;
@@ -119,8 +120,8 @@ final class BanIndex {
         }
     }
 
-    boolean isBanned(byte[] key, int offset, int length, long hash, long version) {
-        long node = forest.findNode(key, offset, length, hash, version);
+    boolean isBanned(byte[] key, int offset, int length, long hash, long version, HashIndex.Probe probe) {
+        long node = forest.findNode(key, offset, length, hash, version, probe);
         return node != NULL && isBanned(node, version);
     }
 

@@ -37,9 +37,13 @@ final class KeyChains {
 
     /** Returns the newest record of a key, which may be hidden or a tombstone, or NULL. */
     long findNewest(byte[] key, int offset, int length, long hash) {
-        long record = newestRecords.findFirstCandidate(hash);
+        return findNewest(key, offset, length, hash, newestRecords.getOwnProbe());
+    }
+
+    long findNewest(byte[] key, int offset, int length, long hash, HashIndex.Probe probe) {
+        long record = newestRecords.findFirstCandidate(hash, probe);
         while (record != NULL && !records.hasKey(record, key, offset, length)) {
-            record = newestRecords.findNextCandidate();
+            record = newestRecords.findNextCandidate(probe);
         }
         return record;
     }

@@ -93,6 +93,10 @@ final class LabelForest {
         return selectNode(chains.findNewest(key, offset, length, hash), version);
     }
 
+    long findNode(byte[] key, int offset, int length, long hash, long version, HashIndex.Probe probe) {
+        return selectNode(chains.findNewest(key, offset, length, hash, probe), version);
+    }
+
     /** Like {@link #findNode}, given the key's newest record or NULL. */
     long selectNode(long newest, long version) {
         long record = newest;
@@ -342,14 +346,14 @@ final class LabelForest {
     }
 
     /** Prefetches for {@link #addNode}, and is the first step for {@link #findNode}. Overwrites scratch. */
-    void prefetchNodeEntries(long[] hashes, int count, long[] scratch) {
-        nodesByKey.prefetchBuckets(hashes, count, scratch);
+    void prefetchNodeEntries(long[] hashes, int count, long[] scratch, Prefetcher prefetcher) {
+        nodesByKey.prefetchBuckets(hashes, count, scratch, prefetcher);
     }
 
     /** The second step for {@link #findNode}. */
-    void prefetchNodeRecords(long[] hashes, int count) {
+    void prefetchNodeRecords(long[] hashes, int count, Prefetcher prefetcher, HashIndex.Probe probe) {
         for (int index = 0; index < count; index++) {
-            prefetcher.addRecord(records.getArena(), nodesByKey.findFirstCandidate(hashes[index]));
+            prefetcher.addRecord(records.getArena(), nodesByKey.findFirstCandidate(hashes[index], probe));
         }
     }
 
@@ -388,7 +392,7 @@ final class LabelForest {
     }
 
     /** Prefetches for {@link #findRoot} with the first count nodes, one level at a time. Overwrites scratch. */
-    void prefetchPaths(long[] nodes, int count, long[] scratch) {
+    void prefetchPaths(long[] nodes, int count, long[] scratch, Prefetcher prefetcher) {
         int pathCount = 0;
         for (int index = 0; index < count; index++) {
             scratch[pathCount] = nodes[index];

@@ -22,12 +22,15 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Memory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's labels, bans and home summaries at every version, built from the deltas of the {@code Stitcher}.
  *
- * <p>One thread at a time may use it, for reads too. The state is a function of the deltas and of the
+ * <p>One thread at a time may own it, and others may read beside that one through a {@link LabelReader}. Every method that changes it holds
+ * the lock that excludes those. The state is a function of the deltas and of the
  * chunks of the stages that they activate ({@link LabelStage}). A read at version V
  * returns the same result on every replica that has applied at least V, apart from the shard set of a summary. The
  * caller must not read at a version whose deltas it has yet to apply.
@@ -36,7 +39,7 @@ public final class LabelIndex {
     /** Every earlier image is also one of this version. Version 2 added holes of any size, and 3 successors. */
     public static final int IMAGE_FORMAT_VERSION = 3;
 
-    private static final int BATCH_SIZE = DeltaBatch.CAPACITY;
+    static final int BATCH_SIZE = DeltaBatch.CAPACITY;
 
     private final Partitioner partitioner;
     private final int shardId;
@@ -52,19 +55,21 @@ public final class LabelIndex {
     private final DeltaBatch deltaBatch;
     private final Prefetcher prefetcher = new Prefetcher();
     private final long[] keyHashes = new long[BATCH_SIZE];
-    private final long[] nodes = new long[BATCH_SIZE];
     private final long[] groupLabels = new long[2 * BATCH_SIZE];
     private final long[] summaryLabels = new long[BATCH_SIZE];
     private final long[] hashScratch = new long[2 * BATCH_SIZE];
     private final long[] addressScratch = new long[2 * BATCH_SIZE];
+    private final LabelReader ownReader = new LabelReader();
+    private final StampedLock lock = new StampedLock();
     private long appliedVersion;
+    private boolean isIntact = true;
 
     public LabelIndex(Partitioner partitioner, int shardId, int heavyThreshold, Memory memory) {
         this.partitioner = partitioner;
         this.shardId = shardId;
         this.records = new ForestRecords(memory, /* hasAttachments= */ false);
         this.forest = new LabelForest(partitioner, shardId, records, memory, prefetcher);
-        this.summaries = new SummaryStore(partitioner.getShardCount(), heavyThreshold, memory, prefetcher);
+        this.summaries = new SummaryStore(partitioner.getShardCount(), heavyThreshold, memory);
         this.bans = new BanIndex(partitioner, memory, prefetcher);
         this.deltaBatch = new DeltaBatch(partitioner.getShardCount());
         this.split = new StagedSplit(partitioner, shardId, forest, summaries, bans, prefetcher);
@@ -80,6 +85,46 @@ public final class LabelIndex {
 
     public int getShardId() {
         return shardId;
+    }
+
+    /** Returns the last version whose deltas have been applied. */
+    public long getAppliedVersion() {
+        return appliedVersion;
+    }
+
+    /** Returns false while the owner changes this index. After true, the owner waits for {@link #unlockForReading}. Thread-safe. */
+    public boolean tryLockForReading() {
+        boolean isLocked = lock.tryReadLock() != 0;
+        if (isLocked && !isIntact) {
+            unlockForReading();
+            return false;
+        }
+        return isLocked;
+    }
+
+    public void unlockForReading() {
+        lock.asReadLock().unlock();
+    }
+
+    /** Runs change without concurrent readers, and returns its result. After an exception they are refused for good. */
+    boolean applyChange(BooleanSupplier change) {
+        long stamp = lock.writeLock();
+        boolean wasIntact = isIntact;
+        try {
+            isIntact = false;
+            boolean result = change.getAsBoolean();
+            isIntact = wasIntact;
+            return result;
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    void runChange(Runnable change) {
+        applyChange(() -> {
+            change.run();
+            return true;
+        });
     }
 
     public LabelStage getStage() {
@@ -98,13 +143,15 @@ public final class LabelIndex {
             throw new IllegalStateException("version=%d must exceed appliedVersion=%d on shardId=%d"
                     .formatted(version, appliedVersion, shardId));
         }
-        appliedVersion = version;
-        StageDelta stageDelta = StageDelta.decodeIfPresent(deltas);
-        if (stageDelta != null) {
-            stage.applyDelta(version, stageDelta);
-        } else {
-            applyRecords(version, deltas);
-        }
+        runChange(() -> {
+            appliedVersion = version;
+            StageDelta stageDelta = StageDelta.decodeIfPresent(deltas);
+            if (stageDelta != null) {
+                stage.applyDelta(version, stageDelta);
+            } else {
+                applyRecords(version, deltas);
+            }
+        });
     }
 
     /** version is the applied one, or that of hidden records. */
@@ -134,9 +181,7 @@ public final class LabelIndex {
 
     /** Sets the label and ban state of each key of batch, at that key's version. */
     public void findNodes(NodeBatch batch) {
-        for (int start = 0; start < batch.getCount(); start += BATCH_SIZE) {
-            findNodeRange(batch, start, Math.min(BATCH_SIZE, batch.getCount() - start));
-        }
+        ownReader.findNodes(this, batch);
     }
 
     /**
@@ -175,18 +220,17 @@ public final class LabelIndex {
         return forest.findFirstVersion(forest.findNode(key, 0, key.length, partitioner.hashKey(key), version));
     }
 
-    /** Loads what {@link #findSummary} reads for those of the first count labels whose home is this shard. */
-    public void prefetchSummaries(long[] labels, int count) {
+    void prefetchSummaries(LabelReader reader, long[] labels, int count) {
         for (int next = 0; next < count; ) {
             int homeCount = 0;
             for (; next < count && homeCount < BATCH_SIZE; next++) {
-                summaryLabels[homeCount] = labels[next];
+                reader.scratch[homeCount] = labels[next];
                 homeCount += Labels.getHomeShard(labels[next]) == shardId ? 1 : 0;
             }
-            summaries.prefetchElements(summaryLabels, homeCount);
-            prefetcher.loadLines();
-            summaries.prefetchNewestEntries(summaryLabels, homeCount);
-            prefetcher.loadLines();
+            summaries.prefetchElements(reader.scratch, homeCount, reader.prefetcher);
+            reader.prefetcher.loadLines();
+            summaries.prefetchNewestEntries(reader.scratch, homeCount, reader.prefetcher);
+            reader.prefetcher.loadLines();
         }
     }
 
@@ -222,7 +266,7 @@ public final class LabelIndex {
             if (forest.isNode(address, version)) {
                 byte[] key = records.copyKey(address);
                 boolean banned = records.isMarked(address)
-                        && bans.isBanned(key, 0, key.length, partitioner.hashKey(key), version);
+                        && bans.isBanned(key, 0, key.length, partitioner.hashKey(key), version, ownReader.probe);
                 items.add(new LabeledNode(key, records.getLabel(forest.findRoot(address, version)), banned));
             }
             address = records.getFollowingRecord(address);
@@ -301,17 +345,20 @@ public final class LabelIndex {
         }
     }
 
-    private void findNodeRange(NodeBatch batch, int start, int count) {
+    /** Changes only reader and batch. */
+    void findNodeRange(LabelReader reader, NodeBatch batch, int start, int count) {
+        long[] hashes = reader.keyHashes;
+        long[] nodes = reader.nodes;
         byte[] keys = batch.getKeyArray();
         for (int index = 0; index < count; index++) {
-            keyHashes[index] =
+            hashes[index] =
                     partitioner.hashKey(keys, batch.getKeyOffset(start + index), batch.getKeyLength(start + index));
         }
         if (count > 1) {
-            forest.prefetchNodeEntries(keyHashes, count, addressScratch);
-            prefetcher.loadLines();
-            forest.prefetchNodeRecords(keyHashes, count);
-            prefetcher.loadLines();
+            forest.prefetchNodeEntries(hashes, count, reader.scratch, reader.prefetcher);
+            reader.prefetcher.loadLines();
+            forest.prefetchNodeRecords(hashes, count, reader.prefetcher, reader.probe);
+            reader.prefetcher.loadLines();
         }
         for (int index = 0; index < count; index++) {
             int keyIndex = start + index;
@@ -319,16 +366,17 @@ public final class LabelIndex {
                     keys,
                     batch.getKeyOffset(keyIndex),
                     batch.getKeyLength(keyIndex),
-                    keyHashes[index],
-                    batch.getVersion(keyIndex));
+                    hashes[index],
+                    batch.getVersion(keyIndex),
+                    reader.probe);
         }
-        forest.prefetchPaths(nodes, count, addressScratch);
+        forest.prefetchPaths(nodes, count, reader.scratch, reader.prefetcher);
         for (int index = 0; index < count; index++) {
-            setResult(batch, start + index, nodes[index], keyHashes[index]);
+            setResult(reader, batch, start + index, nodes[index], hashes[index]);
         }
     }
 
-    private void setResult(NodeBatch batch, int index, long node, long hash) {
+    private void setResult(LabelReader reader, NodeBatch batch, int index, long node, long hash) {
         if (node == NULL) {
             batch.setResult(index, Labels.NONE, false);
             return;
@@ -336,7 +384,12 @@ public final class LabelIndex {
         long version = batch.getVersion(index);
         boolean banned = records.isMarked(node)
                 && bans.isBanned(
-                        batch.getKeyArray(), batch.getKeyOffset(index), batch.getKeyLength(index), hash, version);
+                        batch.getKeyArray(),
+                        batch.getKeyOffset(index),
+                        batch.getKeyLength(index),
+                        hash,
+                        version,
+                        reader.probe);
         batch.setResult(index, records.getLabel(forest.findRoot(node, version)), banned);
     }
 
@@ -375,12 +428,12 @@ public final class LabelIndex {
     /** Follows all chains of dependent loads together, one step at a time. */
     private void prefetchDeltas(int keyCount, int groupCount, int summaryCount) {
         forest.prefetchGroupEntries(groupLabels, groupCount, hashScratch, addressScratch);
-        summaries.prefetchElements(summaryLabels, summaryCount);
-        forest.prefetchNodeEntries(keyHashes, keyCount, addressScratch);
+        summaries.prefetchElements(summaryLabels, summaryCount, prefetcher);
+        forest.prefetchNodeEntries(keyHashes, keyCount, addressScratch, prefetcher);
         prefetcher.loadLines();
 
         forest.prefetchGroupRecords(groupLabels, groupCount, addressScratch);
-        summaries.prefetchNewestEntries(summaryLabels, summaryCount);
+        summaries.prefetchNewestEntries(summaryLabels, summaryCount, prefetcher);
         prefetcher.loadLines();
 
         forest.prefetchTails(addressScratch, groupCount);

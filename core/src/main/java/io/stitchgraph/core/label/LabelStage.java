@@ -94,6 +94,10 @@ public final class LabelStage {
     }
 
     public void runCleanupStep() {
+        index.runChange(this::dropHiddenRecords);
+    }
+
+    private void dropHiddenRecords() {
         needsCleanup = needsCleanup && !forest.dropHiddenRecords();
     }
 
@@ -102,6 +106,10 @@ public final class LabelStage {
         if (stageId == NO_STAGE || isActivating) {
             throw new IllegalStateException("stageId=" + stageId + " takes no chunks");
         }
+        index.runChange(() -> addChunk(chunk));
+    }
+
+    private void addChunk(byte[] chunk) {
         finishCleanup();
         addRecords(chunk);
         chunkCount++;
@@ -124,6 +132,10 @@ public final class LabelStage {
      * is left. The index must have applied every earlier version, and stays readable at those.
      */
     public boolean runActivationStep(long version, StageDelta.Activate activate) {
+        return index.applyChange(() -> advanceActivation(version, activate));
+    }
+
+    private boolean advanceActivation(long version, StageDelta.Activate activate) {
         if (activate.stageId() != stageId || activate.chunkCount() != chunkCount) {
             throw new IllegalStateException("version=%d has %s, but the index has stageId=%d with chunkCount=%d"
                     .formatted(version, activate, stageId, chunkCount));
@@ -158,7 +170,7 @@ public final class LabelStage {
             case StageDelta.Activate activate -> {
                 boolean isDone = false;
                 while (!isDone) {
-                    isDone = runActivationStep(version, activate);
+                    isDone = advanceActivation(version, activate);
                 }
                 activations.add(new Activation(version, stageId, activate.operationId()));
                 closeStage();
@@ -186,7 +198,7 @@ public final class LabelStage {
 
     private void finishCleanup() {
         while (needsCleanup) {
-            runCleanupStep();
+            dropHiddenRecords();
         }
     }
 

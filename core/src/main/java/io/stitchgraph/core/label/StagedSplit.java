@@ -135,9 +135,10 @@ final class StagedSplit {
             boolean hasKey = batch.kinds[index] == DeltaWriter.NODE || batch.kinds[index] == DeltaBatch.BAN_CHANGE;
             hashes[index] = hasKey ? partitioner.hashKey(array, batch.offsets[index], batch.lengths[index]) : 0;
         }
-        forest.prefetchNodeEntries(hashes, count, scratch);
+        forest.prefetchNodeEntries(hashes, count, scratch, prefetcher);
         prefetcher.loadLines();
-        forest.prefetchNodeRecords(hashes, count);
+        forest.prefetchNodeRecords(
+                hashes, count, prefetcher, forest.getChains().getHashIndex().getOwnProbe());
         prefetcher.loadLines();
     }
 

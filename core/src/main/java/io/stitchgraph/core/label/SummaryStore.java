@@ -51,15 +51,13 @@ final class SummaryStore {
 
     private final SummaryRotation rotation;
     private final int heavyThreshold;
-    private final Prefetcher prefetcher;
     private final PagedArray elements;
     private final HistoryStore history;
     private final PagedArena buffers;
     private int labelCount;
 
-    SummaryStore(int shardCount, int heavyThreshold, Memory memory, Prefetcher prefetcher) {
+    SummaryStore(int shardCount, int heavyThreshold, Memory memory) {
         this.rotation = SummaryRotation.create(shardCount, heavyThreshold);
-        this.prefetcher = prefetcher;
         this.heavyThreshold = heavyThreshold;
         this.elements = new PagedArray(memory, 2 * UINT40_BYTES);
         this.history = new HistoryStore(memory);
@@ -154,7 +152,7 @@ final class SummaryStore {
     }
 
     /** The first step of prefetching for {@link #appendSummary} with the first count labels. */
-    void prefetchElements(long[] labels, int count) {
+    void prefetchElements(long[] labels, int count, Prefetcher prefetcher) {
         for (int index = 0; index < count; index++) {
             if (containsLabel(labels[index])) {
                 prefetcher.addElement(elements, Labels.getHomeIndex(labels[index]));
@@ -163,7 +161,7 @@ final class SummaryStore {
     }
 
     /** The second step. */
-    void prefetchNewestEntries(long[] labels, int count) {
+    void prefetchNewestEntries(long[] labels, int count, Prefetcher prefetcher) {
         for (int index = 0; index < count; index++) {
             if (hasEntry(labels[index])) {
                 history.prefetchEntry(getNewestEntry(labels[index]), prefetcher);

@@ -45,6 +45,15 @@ public final class HashIndex {
     private static final long HINT_MASK = 0b111L << HINT_SHIFT;
     private static final long NEXT_ROUTING_BIT = 0b100L << HINT_SHIFT;
 
+    /** The state of a lookup. Threads with their own may search at the same time. */
+    public static final class Probe {
+        private MemorySegment page = MemorySegment.NULL;
+        private long offset;
+        private int matches;
+        private long hash;
+        private int slot;
+    }
+
     private final Prefetcher prefetcher;
     private final PagedArena records;
     private final LongUnaryOperator recordHasher;
@@ -60,12 +69,7 @@ public final class HashIndex {
     private int tableCount;
     private int maxDepth;
 
-    // The state of the current lookup.
-    private MemorySegment probePage = MemorySegment.NULL;
-    private long probeOffset;
-    private int probeMatches;
-    private long probeHash;
-    private int probeSlot;
+    private final Probe ownProbe = new Probe();
 
     /** The recordHasher returns the hash of the record at an address. */
     public HashIndex(Memory memory, Prefetcher prefetcher, PagedArena records, LongUnaryOperator recordHasher) {
@@ -75,37 +79,50 @@ public final class HashIndex {
         this.tables = new PagedArray(memory, TABLE_BYTES);
     }
 
+    /** Returns the probe of the methods that take none. */
+    public Probe getOwnProbe() {
+        return ownProbe;
+    }
+
     /** Starts a lookup, and returns the first address that may have hash, or NULL. */
     public long findFirstCandidate(long hash) {
+        return findFirstCandidate(hash, ownProbe);
+    }
+
+    public long findFirstCandidate(long hash, Probe probe) {
         if (tableCount == 0) {
             return PagedArena.NULL;
         }
         int table = findTable(hash);
-        probePage = tables.getPage(table);
-        probeOffset = getHomeBucketOffset(table, hash);
-        probeHash = hash;
-        probeMatches = matchTags(probePage, probeOffset, hash);
-        return findNextCandidate();
+        probe.page = tables.getPage(table);
+        probe.offset = getHomeBucketOffset(table, hash);
+        probe.hash = hash;
+        probe.matches = matchTags(probe.page, probe.offset, hash);
+        return findNextCandidate(probe);
     }
 
     /** Continues a lookup that has not returned NULL yet. */
     public long findNextCandidate() {
-        while (probeMatches == 0) {
-            if (probePage.get(BYTE, probeOffset + USED_SLOTS_OFFSET) < SLOT_COUNT) {
+        return findNextCandidate(ownProbe);
+    }
+
+    public long findNextCandidate(Probe probe) {
+        while (probe.matches == 0) {
+            if (probe.page.get(BYTE, probe.offset + USED_SLOTS_OFFSET) < SLOT_COUNT) {
                 return PagedArena.NULL;
             }
-            probeOffset = getNextBucketOffset(probeOffset);
-            probeMatches = matchTags(probePage, probeOffset, probeHash);
+            probe.offset = getNextBucketOffset(probe.offset);
+            probe.matches = matchTags(probe.page, probe.offset, probe.hash);
         }
-        probeSlot = Integer.numberOfTrailingZeros(probeMatches);
-        probeMatches &= probeMatches - 1;
-        return Segments.getUint40(probePage, getAddressOffset(probeOffset, probeSlot)) & ADDRESS_MASK;
+        probe.slot = Integer.numberOfTrailingZeros(probe.matches);
+        probe.matches &= probe.matches - 1;
+        return Segments.getUint40(probe.page, getAddressOffset(probe.offset, probe.slot)) & ADDRESS_MASK;
     }
 
     /** Replaces the last candidate of the current lookup by address, whose record has the same hash. */
     public void replaceCandidate(long address) {
-        long offset = getAddressOffset(probeOffset, probeSlot);
-        MemorySegment page = tables.prepareWrite(findTable(probeHash), probeOffset, BUCKET_BYTES);
+        long offset = getAddressOffset(ownProbe.offset, ownProbe.slot);
+        MemorySegment page = tables.prepareWrite(findTable(ownProbe.hash), ownProbe.offset, BUCKET_BYTES);
         Segments.setUint40(page, offset, (Segments.getUint40(page, offset) & ~ADDRESS_MASK) | address);
     }
 
@@ -179,6 +196,10 @@ public final class HashIndex {
      * Overwrites scratch.
      */
     public void prefetchBuckets(long[] hashes, int count, long[] scratch) {
+        prefetchBuckets(hashes, count, scratch, prefetcher);
+    }
+
+    public void prefetchBuckets(long[] hashes, int count, long[] scratch, Prefetcher prefetcher) {
         if (tableCount == 0) {
             return;
         }

@@ -8,10 +8,14 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.message.CallRequest;
+import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.shard.read.ConcurrentLookups;
+import io.stitchgraph.protocol.shard.read.PublishedLabels;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -23,10 +27,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A gateway for checks on an event loop of its own. Its {@link ServerContext} shares nothing mutable with that of the protocol
  * loop, which sends its messages, confirms its versions and updates its view. So other servers see one peer, and its messages
- * share that peer's frames. Owned by its loop, except where noted.
+ * share that peer's frames. It reads the label indexes of this server by itself. Owned by its loop, except where noted.
  */
 final class GatewayLoop implements Gateway.Administration {
     private static final VarHandle COUNT = MethodHandles.arrayElementVarHandle(long[].class);
+
+    /** A replica's permission to answer ends with its snapshot, so a stalled protocol loop cannot extend it. */
+    private static final long MAX_SNAPSHOT_AGE_NANOS = 20 * ServerContext.MILLISECOND;
 
     // Only tasks that are passed to the protocol loop may use these two.
     private final GatewayLoops link;
@@ -35,6 +42,7 @@ final class GatewayLoop implements Gateway.Administration {
     private final EventLoop mainLoop;
     private final ServerContext context;
     private final MessageRouter router = new MessageRouter();
+    private final ConcurrentLookups localLookups = new ConcurrentLookups(this::findLabels);
     private final CoalescingTask flushTask;
     private final AtomicInteger queuedBatchCount = new AtomicInteger();
     private List<Runnable> mainTasks = new ArrayList<>();
@@ -164,7 +172,21 @@ final class GatewayLoop implements Gateway.Administration {
     }
 
     private void forwardMessage(int destinationId, Message message) {
-        addMainTask(() -> mainContext.send(destinationId, message));
+        CallResponse response = destinationId == context.serverId()
+                        && message instanceof CallRequest request
+                        && context.getNanoTime() - snapshot.takenNanos() < MAX_SNAPSHOT_AGE_NANOS
+                ? localLookups.tryAnswer(request)
+                : null;
+        if (response == null) {
+            addMainTask(() -> mainContext.send(destinationId, message));
+        } else {
+            context.addCount(Counter.CONCURRENT_LOOKUPS, 1);
+            context.messenger().defer(() -> handleMessage(destinationId, response));
+        }
+    }
+
+    private @Nullable PublishedLabels findLabels(int shardId) {
+        return snapshot.labelsByShard().get(shardId);
     }
 
     /** Passes on a leader that a redirect has named. One from a snapshot could replace a newer one. */

@@ -14,12 +14,17 @@ import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.protocol.shard.read.PublishedLabels;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol loop's side of its links to the {@link GatewayLoop}s. All that one iteration has for a gateway leaves as one
@@ -52,12 +57,18 @@ public final class GatewayLoops {
     private final Gateway mainGateway;
     private final VersionSource versions;
     private final IntPredicate acceptsWrites;
+    private final IntFunction<@Nullable ShardReplica> servingShards;
     private final CoalescingTask flushTask;
     private final CoalescingTask refreshTask;
     private final List<Link> links = new ArrayList<>();
 
     public GatewayLoops(
-            ServerContext context, Gateway mainGateway, VersionSource versions, IntPredicate acceptsWrites) {
+            ServerContext context,
+            Gateway mainGateway,
+            VersionSource versions,
+            IntPredicate acceptsWrites,
+            IntFunction<@Nullable ShardReplica> servingShards) {
+        this.servingShards = servingShards;
         this.context = context;
         this.mainGateway = mainGateway;
         this.versions = versions;
@@ -182,12 +193,21 @@ public final class GatewayLoops {
 
     private ServerSnapshot takeSnapshot() {
         var writableShardIds = new BitSet();
+        var labelsByShard = new Int2ObjectOpenHashMap<PublishedLabels>(
+                context.view().getLocalShardIds().size());
         for (int shardId : context.view().getLocalShardIds()) {
             writableShardIds.set(shardId, acceptsWrites.test(shardId));
+            ShardReplica shard = servingShards.apply(shardId);
+            PublishedLabels labels = shard == null ? null : shard.publishLabels();
+            if (labels != null) {
+                labelsByShard.put(shardId, labels);
+            }
         }
         return new ServerSnapshot(
                 context.view().takeSnapshot(),
+                context.getNanoTime(),
                 writableShardIds,
+                labelsByShard,
                 versions.getLastConfirmation(),
                 versions.isRootUnavailable());
     }

@@ -33,6 +33,7 @@ import io.stitchgraph.protocol.shard.label.LabelStore;
 import io.stitchgraph.protocol.shard.leader.ShardLeader;
 import io.stitchgraph.protocol.shard.log.ShardEntry;
 import io.stitchgraph.protocol.shard.log.ShardLog;
+import io.stitchgraph.protocol.shard.read.PublishedLabels;
 import io.stitchgraph.protocol.shard.read.RankingScanner;
 import io.stitchgraph.protocol.shard.read.SalvageScan;
 import io.stitchgraph.protocol.shard.read.ShardReader;
@@ -282,6 +283,10 @@ public final class ShardReplica implements StateMachine {
         replica.setTargetVoters(
                 serverIds,
                 serverId -> leadership != null && leadership.supervisor().isCaughtUp(serverId));
+    }
+
+    public @Nullable PublishedLabels publishLabels() {
+        return reader.publishLabels();
     }
 
     public void handleCall(Caller caller, GroupRequest groupRequest) {

@@ -1,13 +1,7 @@
 package io.stitchgraph.protocol.shard.read;
 
 import io.stitchgraph.core.BanDecision;
-import io.stitchgraph.core.Labels;
-import io.stitchgraph.core.NodeBatch;
-import io.stitchgraph.core.StoredSummary;
-import io.stitchgraph.core.Summary;
-import io.stitchgraph.core.SummaryReference;
 import io.stitchgraph.core.label.LabelIndex;
-import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -18,8 +12,6 @@ import io.stitchgraph.protocol.shard.label.LabelStore;
 import io.stitchgraph.protocol.shard.log.ShardLog;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.storage.edge.EdgeStore;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,25 +23,18 @@ import org.jspecify.annotations.Nullable;
  * majority, refuses. Owned by the event loop.
  */
 public final class ShardReader {
-    private static final long NO_SUMMARY = -1;
-
     private final Replica replica;
     private final DeltaFollower follower;
     private final ShardLog log;
-    private final IntFunction<@Nullable ShardReader> localReaders;
-    private final NodeBatch nodeBatch = new NodeBatch();
-    /** For each item of the current lookup, the version at which its summary is requested, or NO_SUMMARY. */
-    private final LongArrayList summaryVersions = new LongArrayList();
-
-    private final LongArrayList summaryLabels = new LongArrayList();
-
-    /** The result of findReadyIndex for each home shard that the current lookup has needed. */
-    private final Int2ObjectOpenHashMap<@Nullable LabelIndex> homeIndexes = new Int2ObjectOpenHashMap<>(4);
+    private final LookupExecutor executor;
 
     public ShardReader(
             Replica replica, DeltaFollower follower, ShardLog log, IntFunction<@Nullable ShardReader> localReaders) {
 
-        this.localReaders = localReaders;
+        executor = new LookupExecutor((shardId, version) -> {
+            ShardReader home = localReaders.apply(shardId);
+            return home == null ? null : home.findReadyIndex(version);
+        });
         this.replica = replica;
         this.follower = follower;
         this.log = log;
@@ -72,11 +57,7 @@ public final class ShardReader {
             LabelStore labels = follower.getLabels();
             LabelIndex index = labels.getIndex(lookup.minVersion());
             long latestVersion = Math.max(labels.getAppliedVersion(), lookup.minVersion());
-            caller.sendResult(
-                    latestVersion,
-                    lookup.isSummary()
-                            ? findSummaries(lookup, index, latestVersion)
-                            : findNodes(lookup, index, latestVersion));
+            caller.sendResult(latestVersion, executor.executeLookup(lookup, index, latestVersion));
         }
     }
 
@@ -110,6 +91,20 @@ public final class ShardReader {
         }
     }
 
+    /** Returns null unless this replica would now answer every lookup up to its version. */
+    public @Nullable PublishedLabels publishLabels() {
+        if (!isServing() || follower.isBehind() || !follower.getGuard().isInRootHistory()) {
+            return null;
+        }
+        LabelStore labels = follower.getLabels();
+        long appliedVersion = labels.getAppliedVersion();
+        return new PublishedLabels(
+                labels.getIndex(appliedVersion),
+                appliedVersion,
+                labels.getNewestBlock().version(),
+                labels.getVersion());
+    }
+
     boolean isServing() {
         return replica.isVerified() && replica.hasMajorityContact() && log.isRestored();
     }
@@ -128,79 +123,7 @@ public final class ShardReader {
                 : null;
     }
 
-    /** Fills homeIndexes for the summaries that nodeBatch requests, and prefetches those. */
-    private void prepareSummaries(long maxVersion) {
-        summaryLabels.clear();
-        for (int index = 0; index < nodeBatch.getCount(); index++) {
-            long label = nodeBatch.getLabel(index);
-            if (summaryVersions.getLong(index) != NO_SUMMARY && label != Labels.NONE) {
-                summaryLabels.add(label);
-                int homeId = Labels.getHomeShard(label);
-                if (!homeIndexes.containsKey(homeId)) {
-                    ShardReader home = localReaders.apply(homeId);
-                    homeIndexes.put(homeId, home == null ? null : home.findReadyIndex(maxVersion));
-                }
-            }
-        }
-        if (summaryLabels.size() > 1) {
-            for (LabelIndex index : homeIndexes.values()) {
-                if (index != null) {
-                    index.prefetchSummaries(summaryLabels.elements(), summaryLabels.size());
-                }
-            }
-        }
-    }
-
     public static void refuse(Caller caller) {
         caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
-    }
-
-    private Bytes findNodes(GroupRequest.Lookup lookup, LabelIndex labels, long latestVersion) {
-        ByteReader items = lookup.items().openReader();
-        nodeBatch.clear();
-        summaryVersions.clear();
-        while (items.hasRemaining()) {
-            long version = lookup.isLatest() ? latestVersion : items.readVarint();
-            summaryVersions.add(items.readBoolean() ? version : NO_SUMMARY);
-            int length = items.readLength();
-            nodeBatch.addKey(items.getArray(), items.skipBytes(length), length, version);
-        }
-        labels.findNodes(nodeBatch);
-        prepareSummaries(lookup.isLatest() ? latestVersion : lookup.minVersion());
-        var writer = new ByteWriter(16 + 10 * nodeBatch.getCount());
-        for (int index = 0; index < nodeBatch.getCount(); index++) {
-            long label = nodeBatch.getLabel(index);
-            long version = summaryVersions.getLong(index);
-            LabelIndex home =
-                    version == NO_SUMMARY || label == Labels.NONE ? null : homeIndexes.get(Labels.getHomeShard(label));
-            Summary summary = home != null && home.findSummary(label, version) instanceof Summary found ? found : null;
-            writer.writeVarint(label << 2 | (summary != null ? 2 : 0) | (nodeBatch.isBanned(index) ? 1 : 0));
-            if (summary != null) {
-                summary.encode(writer);
-            }
-        }
-        homeIndexes.clear();
-        return Bytes.wrap(writer);
-    }
-
-    private Bytes findSummaries(GroupRequest.Lookup lookup, LabelIndex labels, long latestVersion) {
-        summaryVersions.clear();
-        summaryLabels.clear();
-        for (ByteReader items = lookup.items().openReader(); items.hasRemaining(); ) {
-            summaryVersions.add(lookup.isLatest() ? latestVersion : items.readVarint());
-            summaryLabels.add(items.readVarint());
-        }
-        labels.prefetchSummaries(summaryLabels.elements(), summaryLabels.size());
-        var writer = new ByteWriter(16 + 2 * lookup.items().length());
-        for (int index = 0; index < summaryLabels.size(); index++) {
-            StoredSummary stored = labels.findSummary(summaryLabels.getLong(index), summaryVersions.getLong(index));
-            switch (stored) {
-                case Summary summary -> summary.encode(writer.writeBoolean(true));
-                case SummaryReference reference ->
-                    reference.encode(writer.writeBoolean(false).writeBoolean(true));
-                case null -> writer.writeBoolean(false).writeBoolean(false);
-            }
-        }
-        return Bytes.wrap(writer);
     }
 }
