@@ -14,6 +14,11 @@ public interface EventLoop extends Executor {
     @Override
     void execute(Runnable task);
 
+    /** Returns whether this loop can have a core to itself, so that more messages in smaller batches shorten latency. */
+    default boolean hasOwnCore() {
+        return false;
+    }
+
     /** Throws if another loop's thread is the caller. */
     default void requireOwnership() {}
 

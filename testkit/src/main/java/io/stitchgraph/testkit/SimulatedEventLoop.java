@@ -72,6 +72,11 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     @Override
+    public boolean hasOwnCore() {
+        return processLoops.size() > 2;
+    }
+
+    @Override
     public void requireOwnership() {
         for (SimulatedEventLoop loop : processLoops) {
             if (loop.isIterating && !isIterating) {

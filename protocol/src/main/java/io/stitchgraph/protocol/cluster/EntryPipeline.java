@@ -9,7 +9,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 /**
  * The uncommitted entries of a leader, and when it may append another that is not full. With one entry in flight, a
  * write waits half a commit on average before its own begins. A second entry, once the first is halfway, halves that
- * wait. More entries cost more in frames than they save (journal/latency.md). Owned by the event loop.
+ * wait. Four halve it again, which pays for their frames only if the loop has its own core, in a cluster without relays or
+ * paced links (journal/event-loops.md). Owned by the event loop.
  */
 public final class EntryPipeline {
     private final ServerContext context;
@@ -31,11 +32,17 @@ public final class EntryPipeline {
         return appendNanos.size();
     }
 
-    /** No timer marks the halfway point: the next write to arrive finds it passed, or else the commit comes first. */
+    /** No timer marks the end of the spacing: the next write to arrive finds it passed, or else the commit comes first. */
     public boolean hasCapacity() {
+        int maxCount = context.platform().loop().hasOwnCore()
+                        && !context.view().hasRelays()
+                        && !context.messenger().isPacing()
+                ? 4
+                : 2;
         return appendNanos.isEmpty()
-                || (appendNanos.size() == 1
-                        && context.getNanoTime() - appendNanos.firstLong() >= commitLatency.getAverageNanos() / 2);
+                || (appendNanos.size() < maxCount
+                        && context.getNanoTime() - appendNanos.lastLong()
+                                >= commitLatency.getAverageNanos() / maxCount);
     }
 
     public void recordAppend() {

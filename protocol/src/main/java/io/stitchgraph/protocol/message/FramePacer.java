@@ -31,6 +31,10 @@ final class FramePacer {
         maxIntervalNanos = roundTripNanos < MIN_ROUND_TRIP_NANOS ? 0 : Math.min(roundTripNanos, MAX_INTERVAL_NANOS);
     }
 
+    boolean isPacing() {
+        return intervalNanos > 0;
+    }
+
     void countFrame() {
         windowFrameCount++;
     }

@@ -112,6 +112,11 @@ public final class Messenger {
         pacer.setRoundTripNanos(roundTripNanos);
     }
 
+    /** Returns whether this server is above its budget of frames on a slow network. */
+    public boolean isPacing() {
+        return pacer.isPacing();
+    }
+
     public void setFilter(Filter filter) {
         this.filter = filter;
     }

@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
  * journal/http-hot-path.md have the measurements. Owned by the loop's thread.
  */
 final class BusyPolling {
-    /** A loop polls for this long, and only while the mean gap between its batches of work is shorter. */
-    private static final long POLL_NANOS = 100_000;
+    private static final long POLL_NANOS = 500_000;
+
+    /** A loop polls only while the mean gap between its batches of work is shorter. */
+    private static final long MAX_AVERAGE_GAP_NANOS = 150_000;
 
     private static final int MIN_PROCESSOR_COUNT = 4;
 
@@ -42,7 +44,7 @@ final class BusyPolling {
         long gapNanos = Math.min(startNanos - lastWorkNanos, MAX_SAMPLE_NANOS);
         averageGapNanos += (gapNanos - averageGapNanos) / AVERAGED_GAP_COUNT;
         lastWorkNanos = System.nanoTime();
-        pollUntilNanos = lastWorkNanos + (averageGapNanos < POLL_NANOS ? pollNanos : 0);
+        pollUntilNanos = lastWorkNanos + (averageGapNanos < MAX_AVERAGE_GAP_NANOS ? pollNanos : 0);
     }
 
     boolean shouldPoll() {

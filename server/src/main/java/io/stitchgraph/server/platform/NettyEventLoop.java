@@ -28,6 +28,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** For this long, tasks that are submitted during a batch still join it. */
     private static final long BATCH_EXTENSION_NANOS = 100_000;
 
+    private static final boolean HAS_OWN_CORE = BusyPolling.isEnabled();
     private static final int MAX_ROUND_TASK_COUNT = 16_384;
 
     private final Consumer<Throwable> failureHandler;
@@ -79,6 +80,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     public Timer schedule(long delayNanos, Runnable task) {
         Future<?> future = ioLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
+    }
+
+    @Override
+    public boolean hasOwnCore() {
+        return HAS_OWN_CORE;
     }
 
     @Override
