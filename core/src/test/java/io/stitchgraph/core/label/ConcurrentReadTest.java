@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -52,7 +53,7 @@ final class ConcurrentReadTest {
                     Read read = readKeys(index, ownReader, count, graph.version);
                     assertThat(read).isEqualTo(readKeys(graph.indexes.getFirst(), ownReader, count, graph.version));
                     while (readCount.get() < count && readers.stream().noneMatch(Future::isDone)) {
-                        Thread.yield();
+                        LockSupport.parkNanos(1);
                     }
                 }
             } finally {
@@ -96,7 +97,7 @@ final class ConcurrentReadTest {
                 }
                 readCount.incrementAndGet();
             }
-            Thread.yield();
+            LockSupport.parkNanos(1);
         }
         return reads;
     }
