@@ -8,10 +8,12 @@ import io.stitchgraph.protocol.message.Shipment.Watermark;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.storage.edge.EdgeBatch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edges of a shard's log that have a version, and that their destinations may still lack. Each destination has a
@@ -23,6 +25,9 @@ import java.util.stream.Stream;
 public final class EdgeOutbox {
     /** The heap of an item besides its edges. */
     private static final long ITEM_OVERHEAD_BYTES = 96;
+
+    /** Bounds the sum of the largest contents of the writers that are kept. */
+    private static final int MAX_RETAINED_BYTES = 3 << 20;
 
     /**
      * What one log entry has for one destination.
@@ -70,6 +75,9 @@ public final class EdgeOutbox {
     private final Partitioner partitioner;
     private final Queue[] queues;
 
+    /** The buffers of routeEntry, by destination. They are empty between its calls. */
+    private final EdgeBatch.@Nullable Writer[] writers;
+
     /** These follow all items of the queues. */
     private final ArrayDeque<Unrouted> unroutedEntries = new ArrayDeque<>();
 
@@ -79,6 +87,7 @@ public final class EdgeOutbox {
     EdgeOutbox(Partitioner partitioner) {
         this.partitioner = partitioner;
         queues = new Queue[partitioner.getShardCount()];
+        writers = new EdgeBatch.Writer[queues.length];
         for (int destinationId = 0; destinationId < queues.length; destinationId++) {
             queues[destinationId] = new Queue(new Trim(destinationId, 0, 0));
         }
@@ -95,18 +104,17 @@ public final class EdgeOutbox {
         return outbox;
     }
 
-    /** Returns an encoder of the current content, for any thread. */
-    Consumer<ByteWriter> captureContent() {
+    /** Returns the encoders of the parts of the current content, in order and for any thread. A part is at most one item. */
+    List<Consumer<ByteWriter>> captureContent() {
         routeEntries(0);
-        List<Trim> trims = streamTrims().toList();
-        List<List<Item>> items =
-                Stream.of(queues).map(queue -> List.copyOf(queue.items)).toList();
-        return writer -> {
-            for (int destinationId = 0; destinationId < trims.size(); destinationId++) {
-                trims.get(destinationId).encode(writer);
-                writer.writeList(items.get(destinationId), Item::encode);
-            }
-        };
+        List<Consumer<ByteWriter>> parts = new ArrayList<>();
+        for (Queue queue : queues) {
+            int itemCount = queue.items.size();
+            parts.add(queue.lastTrim::encode);
+            parts.add(writer -> writer.writeVarint(itemCount));
+            queue.items.forEach(item -> parts.add(item::encode));
+        }
+        return parts;
     }
 
     /** Returns the heap of all items. */
@@ -171,17 +179,9 @@ public final class EdgeOutbox {
     }
 
     private void routeEntry(ShardEntry entry, long version) {
-        int edgeBytes = 0;
-        for (WriteBatch batch : entry.batches()) {
-            edgeBytes += batch.edges().length();
-        }
-        // Each edge has two records. The margin covers an uneven split, because growing a writer costs most of the
-        // time.
-        int capacity = 256 + edgeBytes / queues.length * 5 / 2;
-        var writers = new EdgeBatch.Writer[queues.length];
         IntFunction<EdgeBatch.Writer> getWriter = shardId -> {
             if (writers[shardId] == null) {
-                writers[shardId] = new EdgeBatch.Writer(capacity);
+                writers[shardId] = new EdgeBatch.Writer();
             }
             return writers[shardId];
         };
@@ -192,8 +192,16 @@ public final class EdgeOutbox {
         var watermark = new Watermark(entry.index(), entry.term(), version);
         for (int destinationId = 0; destinationId < queues.length; destinationId++) {
             EdgeBatch.Writer writer = writers[destinationId];
-            if (writer != null && entry.index() > queues[destinationId].lastTrim.index()) {
+            if (writer == null || writer.getLength() == 0) {
+                continue;
+            }
+            if (entry.index() > queues[destinationId].lastTrim.index()) {
                 addItem(destinationId, new Item(watermark, writer.toByteArray()));
+            }
+            if (writer.getLength() > MAX_RETAINED_BYTES / queues.length) {
+                writers[destinationId] = null;
+            } else {
+                writer.reset();
             }
         }
     }

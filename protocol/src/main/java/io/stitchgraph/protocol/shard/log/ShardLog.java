@@ -25,6 +25,7 @@ import io.stitchgraph.storage.edge.EdgeSnapshot;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.MergeRule;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -365,8 +366,12 @@ public final class ShardLog {
                 .writeVarint(completeVersion);
         Consumer<Directory> stageWriter = stages.captureCheckpoint(writer);
         backfill.encode(writer);
-        Consumer<ByteWriter> shippingEncoder = shipping.captureState();
-        List<ShardEntry> entries = List.copyOf(unversionedEntries);
+        writer.writeVarint(unversionedEntries.size());
+        // The outbox can take a sixteenth of the heap, so the file is written in parts.
+        List<Consumer<ByteWriter>> parts = new ArrayList<>();
+        parts.add(Bytes.wrap(writer)::appendTo);
+        unversionedEntries.forEach(entry -> parts.add(entry::encode));
+        parts.addAll(shipping.captureState());
         BiConsumer<Directory, Runnable> edgeWriter = edgeStore.captureCheckpoint();
         BiConsumer<Directory, Runnable> banWriter = banRecords.captureCheckpoint();
         return (target, onDurable) -> {
@@ -379,8 +384,12 @@ public final class ShardLog {
                 onCheckpointDone = null;
                 worker.execute(() -> {
                     stageWriter.accept(target);
-                    shippingEncoder.accept(writer.writeList(entries, ShardEntry::encode));
-                    CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, writer.toByteArray());
+                    CheckedFiles.writeParts(
+                            target,
+                            STATE_FILE,
+                            FORMAT_VERSION,
+                            parts.size(),
+                            (output, index) -> parts.get(index).accept(output));
                     context.platform().loop().execute(onDurable);
                 });
             };

@@ -47,13 +47,13 @@ public final class ShippingState {
         return new ShippingState(EdgeOutbox.decode(reader, partitioner), watermarks, edgeVersion);
     }
 
-    /** Returns an encoder of the current state, for any thread. */
-    Consumer<ByteWriter> captureState() {
+    /** Returns the encoders of the parts of the current state, in order and for any thread. */
+    List<Consumer<ByteWriter>> captureState() {
         long capturedVersion = edgeVersion;
         List<Watermark> capturedWatermarks = List.copyOf(watermarks);
-        Consumer<ByteWriter> outboxEncoder = outbox.captureContent();
-        return writer -> outboxEncoder.accept(
-                writer.writeVarint(capturedVersion).writeList(capturedWatermarks, Watermark::encode));
+        List<Consumer<ByteWriter>> parts = outbox.captureContent();
+        parts.addFirst(writer -> writer.writeVarint(capturedVersion).writeList(capturedWatermarks, Watermark::encode));
+        return parts;
     }
 
     public EdgeOutbox getOutbox() {

@@ -29,9 +29,13 @@ import org.jspecify.annotations.Nullable;
  * has one shipment in flight, and a confirmation allows a trim. Owned by the event loop.
  */
 final class Shipper {
-    private static final int MAX_SHIPMENT_BYTES = 1 << 20;
+    // A shipment may have twice what has arrived since the last one, within these bounds. So it keeps up with any rate
+    // of
+    // writes, while the backlog of an outage leaves in entries that delay payments less.
+    private static final int MIN_SHIPMENT_LIMIT_BYTES = 1 << 20;
+    private static final int MAX_SHIPMENT_LIMIT_BYTES = 4 << 20;
 
-    /** Every checkpoint encodes the whole outbox into one array, so a large heap must not raise its limit further. */
+    /** Every checkpoint has the whole outbox, and is read into one array, so a large heap must not raise its limit further. */
     private static final long MAX_OUTBOX_BYTES = 256 << 20;
 
     /** A longer queue does not wait for the next round. Larger shipments delay the payments that share their entries. */
@@ -54,6 +58,9 @@ final class Shipper {
     private static final class Destination {
         final int id;
         long confirmedIndex;
+
+        /** The last index in the queue when the last shipment left. */
+        long lastQueuedIndex = Long.MAX_VALUE;
 
         /** True during a call, and during the pause after a failed one. */
         boolean isBusy;
@@ -262,10 +269,11 @@ final class Shipper {
         if (destination.isBusy || findFirstUnconfirmed(destination) == null) {
             return;
         }
-        var edges = new ByteWriter((int) Math.min(outbox.getByteCount(destination.id), MAX_SHIPMENT_BYTES));
+        int maxBytes = computeShipmentLimit(destination);
+        var edges = new ByteWriter((int) Math.min(outbox.getByteCount(destination.id), maxBytes));
         Shipment.Watermark end = Shipment.Watermark.NONE;
         for (EdgeOutbox.Item item : outbox.getItems(destination.id)) {
-            if (edges.getLength() > 0 && edges.getLength() + item.edges().length > MAX_SHIPMENT_BYTES) {
+            if (edges.getLength() > 0 && edges.getLength() + item.edges().length > maxBytes) {
                 break;
             }
             if (item.entry().index() > destination.confirmedIndex) {
@@ -281,6 +289,16 @@ final class Shipper {
                 new Shipment(shardId, destination.confirmedIndex, end, Bytes.wrap(edges)),
                 () -> isClosed,
                 response -> handleResponse(destination, endIndex, response));
+    }
+
+    private int computeShipmentLimit(Destination destination) {
+        long previousIndex = destination.lastQueuedIndex;
+        long newBytes = 0;
+        for (EdgeOutbox.Item item : outbox.getItems(destination.id)) {
+            destination.lastQueuedIndex = item.entry().index();
+            newBytes += item.entry().index() > previousIndex ? item.edges().length : 0;
+        }
+        return Math.clamp(2 * newBytes, MIN_SHIPMENT_LIMIT_BYTES, MAX_SHIPMENT_LIMIT_BYTES);
     }
 
     private void handleResponse(Destination destination, long endIndex, @Nullable CallResponse response) {

@@ -47,7 +47,7 @@ class EdgeOutboxTest {
 
     private static byte[] encodeContent(EdgeOutbox outbox) {
         var writer = new ByteWriter();
-        outbox.captureContent().accept(writer);
+        outbox.captureContent().forEach(part -> part.accept(writer));
         return writer.toByteArray();
     }
 }
