@@ -39,7 +39,7 @@ It could switch a change in running servers every 3 s. Latencies are p50 / p99 i
 | Loops poll for 2 ms, always | Full rate | Read 1.14 / 3.7, 4.3, 4.6; 14.9 cores | 0.98 / 4.1, 3.8, 5.9; 15.6 cores. The product polls for 0.5 ms, and only when busy. |
 | Four entries in flight instead of two | Full rate | Write 4.7 / 9.4, 10.7, 12.4; 123,000 frames/s | 3.9 / 8.4, 9.2, 10.2; 141,000 |
 
-The wait for `statfs` was not measured alone. Four entries [had lost before](latency.md#experiments-for-010), when the loop had no time for their frames.
+The wait for `statfs` was not measured alone, nor was the spinning with which a change of an index waits for its readers. Parked, that wait had 2% of the samples of long iterations. Four entries [had lost before](latency.md#experiments-for-010), when the loop had no time for their frames.
 
 At saturation, the gateways alone moved the rate from 395,000 to 413,000 edges/s, in a run that lost two cores to the host. The protocol loops stayed the limit: they ran the lookups and the outboxes, and the client had one
 stream for each server. With the lookups on the HTTP threads, and with the changes to the edge store and the client from the same hour, a run under the profiler served 696,000. Those shares were not separated.
@@ -76,7 +76,7 @@ Before the last two changes, each request above the 98th percentile was matched 
 | A late wake-up of the log or the stitcher | 9% | |
 | None | 10% | 22% |
 
-The long iterations take 1.4% of each loop's time. **A third of that falls into ZGC's concurrent cycles, which cover 3% of the time,** although its pauses are negligible. A sixth of their samples are in `send`.
+The long iterations take 1.4% of each loop's time. **A third of that falls into ZGC's concurrent cycles, which cover 3% of the time,** although its pauses are negligible. A timeline had stalls of 1 to 5 ms just after the starts of marking and of relocation, and during relocation. The guess is that each thread then patches the barriers of every compiled method that it enters, and moves objects. Only less allocation, or a larger heap, makes the cycles rarer than one in 4 s. A sixth of their samples are in `send`.
 
 | Stage at saturation, in µs for each payment | Measured | Floor (estimated) |
 | --- | --- | --- |

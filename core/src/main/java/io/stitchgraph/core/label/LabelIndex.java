@@ -39,6 +39,9 @@ public final class LabelIndex {
     /** Every earlier image is also one of this version. Version 2 added holes of any size, and 3 successors. */
     public static final int IMAGE_FORMAT_VERSION = 3;
 
+    /** About 0.2 ms, in which a reader on another core ends its batch. Waking a parked owner can take far longer. */
+    private static final int MAX_SPIN_COUNT = 400_000;
+
     static final int BATCH_SIZE = DeltaBatch.CAPACITY;
 
     private final Partitioner partitioner;
@@ -63,6 +66,9 @@ public final class LabelIndex {
     private final StampedLock lock = new StampedLock();
     private long appliedVersion;
     private boolean isIntact = true;
+
+    /** Keeps new readers from delaying a change that waits for earlier ones. */
+    private volatile boolean isChangeWaiting;
 
     public LabelIndex(Partitioner partitioner, int shardId, int heavyThreshold, Memory memory) {
         this.partitioner = partitioner;
@@ -94,7 +100,7 @@ public final class LabelIndex {
 
     /** Returns false while the owner changes this index. After true, the owner waits for {@link #unlockForReading}. Thread-safe. */
     public boolean tryLockForReading() {
-        boolean isLocked = lock.tryReadLock() != 0;
+        boolean isLocked = !isChangeWaiting && lock.tryReadLock() != 0;
         if (isLocked && !isIntact) {
             unlockForReading();
             return false;
@@ -108,7 +114,7 @@ public final class LabelIndex {
 
     /** Runs change without concurrent readers, and returns its result. After an exception they are refused for good. */
     boolean applyChange(BooleanSupplier change) {
-        long stamp = lock.writeLock();
+        long stamp = lockForWriting();
         boolean wasIntact = isIntact;
         try {
             isIntact = false;
@@ -118,6 +124,17 @@ public final class LabelIndex {
         } finally {
             lock.unlockWrite(stamp);
         }
+    }
+
+    private long lockForWriting() {
+        isChangeWaiting = true;
+        int spinCount = 0;
+        while (lock.isReadLocked() && spinCount < MAX_SPIN_COUNT) {
+            spinCount++;
+        }
+        long stamp = lock.writeLock();
+        isChangeWaiting = false;
+        return stamp;
     }
 
     void runChange(Runnable change) {
