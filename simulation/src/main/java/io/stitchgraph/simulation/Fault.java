@@ -34,8 +34,8 @@ enum Fault {
     LATENT_FLIPPED_BIT(4),
     /** A file is overwritten with an intact one of another server, group or time. */
     MISPLACED_FILE(4),
-    /** A server is lost for good as one or all of the others lose power. Its replacement needs the root as a witness. */
-    POWER_LOSS_BESIDE_DESTROYED_SERVER(2),
+    /** A server is lost for good as one or all of the others lose power. Its replacement needs the root as a witness. Most draws of it are not allowed, so its weight is high. */
+    POWER_LOSS_BESIDE_DESTROYED_SERVER(10),
     /** A server stays down until the root has stood in for it, while another loses its power or its disk's newest state. */
     REBOOT_BESIDE_DEAD_SERVER(3),
     /** A server stays down until the root has replaced it. With this fault, the root does that after a few seconds. */

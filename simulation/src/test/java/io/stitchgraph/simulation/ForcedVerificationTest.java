@@ -149,11 +149,12 @@ class ForcedVerificationTest {
         script.runFor(Duration.ofSeconds(hasRootDroppedOutcomes ? 4 : 0));
         wipeServers(script, lostIds);
         startAndForce(script, replicaIds, lostIds.getFirst());
-        restartServers(script, List.of(script.getLeaderId(ROOT)));
+        // It stays down, because a restarted replica can serve the dropped deltas while it replays its log.
+        script.getServer(script.getLeaderId(ROOT)).crash();
         script.runFor(Duration.ofSeconds(10));
 
         assertThat(script.cluster.describeServers()).contains("waitReason=suspended: shard 0");
-        assertThat(script.cluster.getStatuses().get(gatewayId).graph().largestComponents().stream()
+        assertThat(script.cluster.findStatus(gatewayId).orElseThrow().graph().largestComponents().stream()
                         .map(component -> component.size()))
                 .isEqualTo(
                         List.of(260L, 4L, 2L, 2L, 2L, 2L, 2L, 2L, 2L, 2L).subList(0, hasRootDroppedOutcomes ? 2 : 10));

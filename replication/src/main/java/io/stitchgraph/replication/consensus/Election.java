@@ -177,6 +177,11 @@ public final class Election {
             context.sendMessage(receiverId, message);
         } else {
             context.sendWhenDurable(receiverId, message);
+            if (message instanceof VoteResponse vote && vote.isGranted() && core.getLeaderId() == NO_LEADER) {
+                // A pre-vote of this replica that is still open would depose the winner, and then lose for its shorter
+                // log.
+                abandonCampaign();
+            }
         }
     }
 
@@ -261,9 +266,13 @@ public final class Election {
         boolean hasPriority = candidateId != lastLeaderId && (preVoteCount == 0 || candidateId < context.serverId);
         if (hasPriority && wasEligible && !hasYielded && !core.isCandidate()) {
             hasYielded = true;
-            awaitElection(0);
-            core.becomeFollower(log.getTerm());
+            abandonCampaign();
         }
+    }
+
+    private void abandonCampaign() {
+        awaitElection(0);
+        core.becomeFollower(log.getTerm());
     }
 
     private void awaitElection(int failureCount) {
