@@ -18,7 +18,9 @@ import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.simulation.Remover.Selection;
 import io.stitchgraph.testkit.DiskEditor;
@@ -170,6 +172,33 @@ class SplitTest {
         assertThat(countMembers(firstPage)).isEqualTo(leafCount + 1);
         assertThat(countMembers(readPage(new ListingStart.Node(Keys.encodeKey("hub"), false, ReadMode.FRESH))))
                 .isEqualTo(leafCount + 1 - 10_000);
+    }
+
+    /** The first block has a secret that the unblock cannot know, and the second has the same one. */
+    @Test
+    void unblocksNodeThatWasBlockedAfterTheUnblockWasSent() {
+        for (String key : List.of("first", "second")) {
+            dropMessages(message -> message instanceof CallRequest call
+                    && call.groupRequest() instanceof GroupRequest.ManageOperations(OperationChange.ChangeBlocks _));
+            Call<OperationStatus> unblock = client.sendCall(
+                    "unblock",
+                    gatewayId,
+                    30_000,
+                    (service, callback) -> service.getOperations()
+                            .unblockNodes("unblock-" + key, Keys.encodeKeys(List.of(key)), 30_000, callback));
+            script.runFor(Duration.ofMillis(100));
+            long blockVersion =
+                    waitForVersion(startRemoval(Selection.selectNodes(List.of(key, "other"), /* blocks= */ true)));
+            stopDropping();
+            long version =
+                    client.waitForCall(unblock).getResult().record().result().version();
+            client.addOperation(history -> history.unblocks().add(new History.Unblock(List.of(key), version)));
+
+            assertThat(version).isGreaterThan(blockVersion);
+            assertThat(client.retryCall(() -> script.sendEdge(0, key, "account"))
+                            .skippedEdges())
+                    .isEmpty();
+        }
     }
 
     @Test

@@ -94,11 +94,18 @@ public final class BlockList {
         return new BlockChange(true, List.of(hashKeys(secret, keys)));
     }
 
-    /** Returns the change that ends this list's blocks of keys. */
+    /** Returns the change that ends the blocks of keys, also in a later list that it {@link #isCoveredBy covers}. */
     public BlockChange createUnblock(List<byte[]> keys) {
-        return selectEffective(new BlockChange(
+        return new BlockChange(
                 false,
-                groups.stream().map(group -> hashKeys(group.getSecret(), keys)).toList()));
+                groups.stream().map(group -> hashKeys(group.getSecret(), keys)).toList());
+    }
+
+    /** Returns whether unblock has its keys' hashes under each secret of this list. */
+    public boolean isCoveredBy(BlockChange unblock) {
+        List<BlockHash> secrets =
+                unblock.groups().stream().map(BlockGroup::getSecret).toList();
+        return groups.stream().map(BlockGroup::getSecret).allMatch(secrets::contains);
     }
 
     /** Returns the part of change that this list does not reflect yet. */

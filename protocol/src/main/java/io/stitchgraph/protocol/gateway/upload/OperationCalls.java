@@ -265,11 +265,12 @@ public final class OperationCalls implements OperationService, RootCaller {
                 callback.handleFailure(ErrorCode.INVALID_ARGUMENT, refusal);
                 return;
             }
-            startOperation(
+            // The root ignores an unblock if a block with a new secret has overtaken it.
+            Runnable retry = () -> changeBlocks(kind, requestId, createChange, remainingMillis.getAsLong(), callback);
+            callForStatus(
                     new OperationChange.ChangeBlocks(createDefinition(kind, requestId, 0, 0), change),
                     remainingMillis.getAsLong(),
-                    callback,
-                    callback::handleSuccess);
+                    forwardFailure(callback, status -> status.ifPresentOrElse(callback::handleSuccess, retry)));
         });
     }
 

@@ -159,7 +159,8 @@ final class EntryStitcher {
 
     /** A change of the blocks is an operation that ends in a version of its own. A repeat changes nothing. */
     private void applyBlockChange(OperationChange.ChangeBlocks request) {
-        if (operations.findByName(request.definition()) == null) {
+        if (operations.findByName(request.definition()) == null
+                && (request.change().blocks() || blocks.isCoveredBy(request.change()))) {
             BlockChange change = blocks.selectEffective(request.change());
             blocks = blocks.withChange(++version, change);
             operations = operations.addDoneOperation(
