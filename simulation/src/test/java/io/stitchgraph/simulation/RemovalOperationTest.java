@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
@@ -20,6 +21,7 @@ import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.simulation.Remover.Selection;
 import io.stitchgraph.simulation.ScriptedRemovals.Planner;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -244,6 +246,23 @@ class RemovalOperationTest {
         assertThat(retried.state()).isEqualTo(OperationRecord.State.DONE);
         assertThat(sendRemoval("request", HUB.selector()).describeFailure())
                 .contains("INVALID_ARGUMENT", "requestId", id);
+    }
+
+    @Test
+    void refusesARemovalBeyondTheBytesThatTheRootHolds() {
+        removals = new ScriptedRemovals(1, 1, 1, Planner.LOCAL.windowEntryCount);
+        removals.script.cluster.getIncarnation(0).registerJob(OperationKind.REMOVAL, (_, _) -> () -> {});
+        var edges = new RemovalRequest.Edges(Collections.nCopies(
+                10_000, createEdge("s".repeat(250), "t".repeat(250)).toEdge()));
+        List<String> ids = Stream.of("first", "second", "third")
+                .map(name -> sendRemoval(name, edges).getResult().record().formatPublicId())
+                .toList();
+
+        assertThat(sendRemoval("fourth", edges).describeFailure()).contains("RESOURCE_EXHAUSTED", "16 MiB");
+        assertThat(sendRemoval("third", edges).isSuccessful()).isTrue();
+        var _ = removals.<Optional<OperationStatus>>callOperations((operations, callback) ->
+                operations.cancelOperation(ids.getFirst(), "cancelled", DEFAULT_TIMEOUT_MILLIS, callback));
+        assertThat(sendRemoval("fourth", edges).isSuccessful()).isTrue();
     }
 
     @Test

@@ -18,6 +18,9 @@ public record RemovalTable(long lastVersion, List<Pending> pending) {
     /** Bounds what one switch adds to each log, unless a single removal is larger. */
     private static final int MAX_SHARED_BYTES = 256 << 10;
 
+    /** Every root replica has the pending definitions on its heap. The largest has about 6 MiB. */
+    public static final int MAX_PENDING_BYTES = 16 << 20;
+
     /** An unfinished removal. requestVersion is the root's version when it logged the request. */
     @SuppressWarnings("ArrayRecordComponent") // No definition is compared or modified.
     public record Pending(long operationId, long requestVersion, byte[] encodedDefinition) {
@@ -44,6 +47,14 @@ public record RemovalTable(long lastVersion, List<Pending> pending) {
 
     public RemovalTable withLastVersion(long version) {
         return new RemovalTable(version, pending);
+    }
+
+    public boolean hasCapacity(byte[] encodedDefinition) {
+        return pending.stream()
+                                .mapToInt(removal -> removal.encodedDefinition().length)
+                                .sum()
+                        + encodedDefinition.length
+                <= MAX_PENDING_BYTES;
     }
 
     public RemovalTable withPending(Pending removal) {

@@ -34,6 +34,7 @@ import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.operation.PartEnd;
 import io.stitchgraph.protocol.operation.RemovalDefinition;
+import io.stitchgraph.protocol.operation.RemovalTable;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.storage.edge.RemovalRule;
 import java.util.List;
@@ -329,9 +330,12 @@ public final class OperationCalls implements OperationService, RootCaller {
                 callback.handleFailure(
                         ErrorCode.RESOURCE_EXHAUSTED,
                         (start instanceof OperationChange.StartRemoval
-                                        ? OperationTable.getMaxUnfinishedCount(OperationKind.REMOVAL)
-                                        : OperationTable.MAX_UNFINISHED_COUNT)
-                                + " operations of this kind are unfinished; wait for one, or cancel one");
+                                        ? "%d removals, or %d MiB of their keys,"
+                                                .formatted(
+                                                        OperationTable.getMaxUnfinishedCount(OperationKind.REMOVAL),
+                                                        RemovalTable.MAX_PENDING_BYTES >> 20)
+                                        : OperationTable.MAX_UNFINISHED_COUNT + " operations of this kind")
+                                + " are unfinished; wait for one, or cancel one");
             }
         }));
     }

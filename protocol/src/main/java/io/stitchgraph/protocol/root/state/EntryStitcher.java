@@ -134,6 +134,10 @@ final class EntryStitcher {
     }
 
     private void applyOperationChange(OperationChange change) {
+        if (change instanceof OperationChange.StartRemoval start
+                && !removals.retainUnfinished(operations).hasCapacity(start.removal())) {
+            return;
+        }
         long oldRevision = operations.revision();
         operations = operations.applyChange(change, version);
         if (change instanceof OperationChange.StartRemoval start && operations.revision() != oldRevision) {
