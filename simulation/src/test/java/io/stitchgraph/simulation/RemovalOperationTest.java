@@ -234,15 +234,23 @@ class RemovalOperationTest {
     }
 
     @Test
-    void returnsTheSameOperationOnlyForTheSameRequest() {
+    void returnsTheSameOperationOnlyForTheSameRequestEvenAfterManyOthers() {
         startCluster(Planner.LOCAL);
         var absent = new RemovalRequest.Nodes(Keys.encodeKeys(List.of("absent")), false);
         String id = sendRemoval("request", absent).getResult().record().formatPublicId();
-        script.runFor(Duration.ofSeconds(2));
+        for (int index = 0; index <= OperationTable.MAX_ENDED_COUNT; index++) {
+            removals.runAudit(script.firstVersion);
+        }
+        ForcedVerificationTest.restartServers(script, script.getReplicaIds(ROOT));
 
         OperationRecord retried = sendRemoval("request", absent).getResult().record();
 
         assertThat(retried.formatPublicId()).isEqualTo(id);
+        assertThat(removals.<Optional<OperationStatus>>callOperations(
+                                (operations, callback) -> operations.getOperation(id, DEFAULT_TIMEOUT_MILLIS, callback))
+                        .getResult()
+                        .map(OperationStatus::record))
+                .contains(retried);
         assertThat(retried.state()).isEqualTo(OperationRecord.State.DONE);
         assertThat(sendRemoval("request", HUB.selector()).describeFailure())
                 .contains("INVALID_ARGUMENT", "requestId", id);

@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.operation.OperationRecord.State;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.OperationTable;
+import io.stitchgraph.protocol.operation.RemovalTable;
 import io.stitchgraph.protocol.operation.UploadVolume;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -75,6 +76,7 @@ public final class OperationLeader {
 
     private final ServerContext context;
     private final Supplier<OperationTable> table;
+    private final Supplier<RemovalTable> removals;
     private final Consumer<OperationChange> log;
     private final ArrayDeque<Pending> pendingChanges = new ArrayDeque<>();
     private final Map<Long, Activity> activities = new HashMap<>();
@@ -82,8 +84,13 @@ public final class OperationLeader {
     private long clockNanos;
     private long activeNanos;
 
-    /** table returns the applied table, and log appends a change after the earlier ones. */
-    public OperationLeader(ServerContext context, Supplier<OperationTable> table, Consumer<OperationChange> log) {
+    /** table and removals return the applied state, and log appends a change after the earlier ones. */
+    public OperationLeader(
+            ServerContext context,
+            Supplier<OperationTable> table,
+            Supplier<RemovalTable> removals,
+            Consumer<OperationChange> log) {
+        this.removals = removals;
         this.context = context;
         this.table = table;
         this.log = log;
@@ -240,6 +247,7 @@ public final class OperationLeader {
             case OperationRequest.ReadStatuses read -> current.findByPublicId(read.publicId());
             default -> null;
         };
+        record = record != null ? record : removals.get().findEnded(request);
         if (record != null && record.state() == State.UPLOADING && request instanceof OperationChange) {
             getActivity(record).heardNanos = readActiveNanos();
             String refusal = LoadCapacity.findRefusal(

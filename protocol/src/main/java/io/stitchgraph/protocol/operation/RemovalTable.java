@@ -4,16 +4,22 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root's replicated state about removals. Immutable.
  *
  * @param lastVersion the version of the last removal, or 0
  * @param pending the unfinished removals, oldest first
+ * @param ended the last removals that have ended, oldest first. The table of operations forgets them much sooner, because every
+ * server copies it, and one switch can end many.
  */
-public record RemovalTable(long lastVersion, List<Pending> pending) {
-    public static final RemovalTable EMPTY = new RemovalTable(0, List.of());
+public record RemovalTable(long lastVersion, List<Pending> pending, List<OperationRecord> ended) {
+    public static final RemovalTable EMPTY = new RemovalTable(0, List.of(), List.of());
+
+    private static final int MAX_ENDED_COUNT = 5000;
 
     /** Bounds what one switch adds to each log, unless a single removal is larger. */
     private static final int MAX_SHARED_BYTES = 256 << 10;
@@ -38,15 +44,18 @@ public record RemovalTable(long lastVersion, List<Pending> pending) {
     }
 
     public static RemovalTable decode(ByteReader reader) {
-        return new RemovalTable(reader.readVarint(), reader.readList(Pending::decode));
+        return new RemovalTable(
+                reader.readVarint(),
+                reader.readList(Pending::decode),
+                reader.readList(in -> OperationRecord.decode(in, OperationTable.FORMAT_VERSION)));
     }
 
     public void encode(ByteWriter writer) {
-        writer.writeVarint(lastVersion).writeList(pending, Pending::encode);
+        writer.writeVarint(lastVersion).writeList(pending, Pending::encode).writeList(ended, OperationRecord::encode);
     }
 
     public RemovalTable withLastVersion(long version) {
-        return new RemovalTable(version, pending);
+        return new RemovalTable(version, pending, ended);
     }
 
     public boolean hasCapacity(byte[] encodedDefinition) {
@@ -59,16 +68,38 @@ public record RemovalTable(long lastVersion, List<Pending> pending) {
 
     public RemovalTable withPending(Pending removal) {
         return new RemovalTable(
-                lastVersion, Stream.concat(pending.stream(), Stream.of(removal)).toList());
+                lastVersion, Stream.concat(pending.stream(), Stream.of(removal)).toList(), ended);
     }
 
-    /** Drops the definitions of the removals that have ended in operations. */
+    /** Replaces the definitions of the removals that have ended in operations by their records. */
     public RemovalTable retainUnfinished(OperationTable operations) {
+        Predicate<Pending> isUnfinished =
+                removal -> operations.getFate(removal.operationId()) == OperationTable.Fate.UNDECIDED;
+        if (pending.stream().allMatch(isUnfinished)) {
+            return this;
+        }
+        List<OperationRecord> records = new ArrayList<>(ended);
+        pending.stream()
+                .filter(isUnfinished.negate())
+                .flatMap(removal -> Stream.ofNullable(operations.findRecord(removal.operationId())))
+                .forEach(records::add);
         return new RemovalTable(
                 lastVersion,
-                pending.stream()
-                        .filter(removal -> operations.getFate(removal.operationId()) == OperationTable.Fate.UNDECIDED)
-                        .toList());
+                pending.stream().filter(isUnfinished).toList(),
+                List.copyOf(records.subList(Math.max(0, records.size() - MAX_ENDED_COUNT), records.size())));
+    }
+
+    /** Returns the ended removal that request concerns, or null. */
+    public @Nullable OperationRecord findEnded(OperationRequest request) {
+        Predicate<OperationRecord> isMatch = switch (request) {
+            case OperationChange.StartRemoval start ->
+                record -> record.definition().name().equals(start.definition().name());
+            case OperationChange.Fail fail -> record -> record.id() == fail.id();
+            case OperationRequest.ReadStatuses read ->
+                record -> record.formatPublicId().equals(read.publicId());
+            default -> _ -> false;
+        };
+        return ended.stream().filter(isMatch).findAny().orElse(null);
     }
 
     /** Returns the removal with operationId and then the candidates for sharing its switch, or nothing if it is not pending. */

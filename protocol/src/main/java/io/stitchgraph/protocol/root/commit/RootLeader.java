@@ -63,7 +63,10 @@ public final class RootLeader {
         restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
         stages = new StageCoordinator(context, state, appender::enqueueCommand, versions::requestShipping);
         operations = new OperationLeader(
-                context, state::getOperations, change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
+                context,
+                state::getOperations,
+                state::getRemovals,
+                change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
         maintenance = new CoalescingTask(context, this::runMaintenance);
         queuedCutIndexes = state.getBacklogs().stream()
                 .mapToLong(ShardBacklog::getCutIndex)

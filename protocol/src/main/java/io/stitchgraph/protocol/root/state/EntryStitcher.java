@@ -135,7 +135,7 @@ final class EntryStitcher {
 
     private void applyOperationChange(OperationChange change) {
         if (change instanceof OperationChange.StartRemoval start
-                && !removals.retainUnfinished(operations).hasCapacity(start.removal())) {
+                && (!removals.hasCapacity(start.removal()) || removals.findEnded(start) != null)) {
             return;
         }
         long oldRevision = operations.revision();
@@ -143,6 +143,7 @@ final class EntryStitcher {
         if (change instanceof OperationChange.StartRemoval start && operations.revision() != oldRevision) {
             removals = removals.withPending(new RemovalTable.Pending(operations.revision(), version, start.removal()));
         }
+        removals = removals.retainUnfinished(operations);
     }
 
     private @Nullable StitchResult applyStageStep(StageRequest.ForRoot step) {
