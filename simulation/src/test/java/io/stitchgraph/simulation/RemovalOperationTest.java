@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** The steps of a removal, with faults and competing calls between them. The oracle checks every version afterwards. */
@@ -147,6 +148,26 @@ class RemovalOperationTest {
         assertThat(removals.waitForResult(edges).counts()).containsEntry(REMOVED_EDGE_COUNT, 2L);
         assertThat(script.readNode(0, "other").size()).isEqualTo(4);
         checkHubIsRemoved(hub);
+    }
+
+    /** A listed edge that is absent at the plan may still be written, and merge two components. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pausesForEdgesThatSplitNothingOnlyIfOneIsAbsent(boolean listsAbsentEdge) {
+        startCluster(Planner.LOCAL);
+        TextEdge redundant = createEdge("hub0", "hub1");
+        TextEdge late = createEdge("late", "hub2");
+        removals.writeEdges(List.of(redundant));
+        Remover remover =
+                holdRemoval(Selection.selectEdges(List.of(redundant, listsAbsentEdge ? late : redundant)), Step.RULES);
+        removals.writeEdges(List.of(late));
+
+        removals.dropCalls(call -> call instanceof StageRequest.Pause && !listsAbsentEdge);
+
+        assertThat(removals.waitForResult(remover).counts())
+                .containsEntry(REMOVED_EDGE_COUNT, listsAbsentEdge ? 2L : 1L);
+        assertThat(script.readNode(0, "hub").size()).isEqualTo(LEAF_COUNT + (listsAbsentEdge ? 1 : 2));
+        script.recoverAndAudit();
     }
 
     /** The edge is redundant before the removal, so no delta has it. */

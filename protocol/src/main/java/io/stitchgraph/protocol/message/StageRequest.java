@@ -241,6 +241,9 @@ public sealed interface StageRequest extends GroupRequest {
             implements AnySwitch {
         public static final long MOVED = 0;
 
+        /** The version of a switch that changes no label, and is right after any version. No stage is open at version 0. */
+        public static final long ANY_VERSION = 0;
+
         static Switch decode(ByteReader reader) {
             return new Switch(
                     reader.readVarint(),
@@ -255,15 +258,15 @@ public sealed interface StageRequest extends GroupRequest {
             return this;
         }
 
-        public OperationResult createResult() {
-            return new OperationResult(version + 1, resultCounts, List.of());
+        public boolean canFollow(long newestVersion) {
+            return version == newestVersion || version == ANY_VERSION;
         }
 
         @Override
         public void encode(ByteWriter writer) {
             Labels.encodeSequences(chunkCounts, writer.writeVarint(stageId).writeVarint(version));
             changes.encode(writer);
-            createResult().encode(writer);
+            new OperationResult(version + 1, resultCounts, List.of()).encode(writer);
         }
     }
 
@@ -274,13 +277,14 @@ public sealed interface StageRequest extends GroupRequest {
     record SwitchRemoval(
             Switch labels, List<SharingResult> sharingResults, BlockChange blocks, List<List<byte[]>> inlineChunks)
             implements AnySwitch {
-        /** The result of a further removal. */
-        public record SharingResult(long operationId, OperationResult result) {}
+        /** The counts of a further removal's result. */
+        public record SharingResult(long operationId, Map<String, Long> counts) {}
 
         static SwitchRemoval decode(ByteReader reader) {
             return new SwitchRemoval(
                     Switch.decode(reader),
-                    reader.readList(in -> new SharingResult(in.readVarint(), OperationResult.decode(in))),
+                    reader.readList(in -> new SharingResult(
+                            in.readVarint(), OperationResult.decode(in).counts())),
                     BlockChange.decode(reader),
                     reader.readList(in -> in.readList(ByteReader::readBytes)));
         }
@@ -289,7 +293,9 @@ public sealed interface StageRequest extends GroupRequest {
         public void encode(ByteWriter writer) {
             labels.encode(writer);
             writer.writeList(
-                    sharingResults, (sharing, out) -> sharing.result().encode(out.writeVarint(sharing.operationId())));
+                    sharingResults,
+                    (sharing, out) -> new OperationResult(0, sharing.counts(), List.of())
+                            .encode(out.writeVarint(sharing.operationId())));
             blocks.encode(writer);
             writer.writeList(
                     inlineChunks, (chunks, list) -> list.writeList(chunks, (chunk, out) -> out.writeBytes(chunk)));

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.removal;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.Callback;
@@ -31,8 +32,11 @@ import io.stitchgraph.protocol.removal.plan.RemovalSet;
 import io.stitchgraph.protocol.staging.StagingAttempt;
 import io.stitchgraph.protocol.staging.StagingAttempt.Phase;
 import io.stitchgraph.storage.edge.RemovalRule;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +74,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
     private BlockChange blocks = BlockChange.NONE;
     private @Nullable RemovalPlanner planner;
     private StageCalls.@Nullable Reservation reservation;
-    private RemovalPlanner.@Nullable Round pausedRound;
+    private RemovalPlanner.@Nullable Round lastRound;
 
     /** @param suspectIds the servers that this attempt should avoid; it appends to them if it fails */
     RemovalJob(
@@ -126,10 +130,10 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
 
     @Override
     public void runPausedRound(long version, List<Long> rankedLabels, Consumer<StageRequest.AnySwitch> next) {
-        Runnable finishPart = joinTwoParts(() -> next.accept(createSwitch(version, requireNonNull(pausedRound))));
+        Runnable finishPart = joinTwoParts(() -> next.accept(createSwitch(version, requireNonNull(lastRound))));
         checkBans(version, finishPart);
         requireNonNull(planner).runRound(requireNonNull(reservation), version, rankedLabels, round -> {
-            pausedRound = round;
+            lastRound = round;
             finishPart.run();
         });
     }
@@ -212,16 +216,41 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
         reservation = reserved;
         var append = new StageRequest.AppendRules(
                 reserved.stageId(), Bytes.wrap(new ByteWriter().writeList(removals.rules(), RemovalRule::encode)));
-        Runnable finishPart = joinTwoParts(
-                planner instanceof LocalRemoval ? () -> attempt.runPausedRound(this) : () -> attempt.catchUp(this));
-        attempt.<Boolean>callEachShard(
+        Consumer<Runnable> appendRules = next -> attempt.<Boolean>callEachShard(
                 (shardId, callback) ->
                         gateway.getStageCalls().appendRules(shardId, append, attempt::isClosed, callback),
-                finishPart);
-        if (planner instanceof LocalRemoval) {
-            runRound(plannedVersion, chunkCounts -> attempt.awaitChunks(chunkCounts, finishPart));
+                next);
+        if (!(planner instanceof LocalRemoval local)) {
+            appendRules.accept(() -> attempt.catchUp(this));
+            return;
+        }
+        Runnable finishPart = joinTwoParts(() -> switchLocalPlan(removals, requireNonNull(lastRound)));
+        appendRules.accept(finishPart);
+        local.runRound(reserved, plannedVersion, List.of(), round -> {
+            lastRound = round;
+            attempt.awaitChunks(round.chunkCounts(), finishPart);
+        });
+    }
+
+    /**
+     * If every listed edge exists and their removal splits nothing, no write can change that, or the count. Such a removal needs neither
+     * records nor a pause.
+     */
+    private void switchLocalPlan(RemovalSet removals, RemovalPlanner.Round round) {
+        boolean isFinal = removals.listNodes().isEmpty()
+                && !removals.removesIsolatedNodes()
+                && round.changes().componentCountChange() == 0
+                && Arrays.stream(round.chunkCounts()).allMatch(count -> count == 0)
+                && Arrays.stream(round.edgeCounts()).sum() == removals.countDistinctEdges();
+        if (isFinal) {
+            var unchanged = new RemovalPlanner.Round(
+                    round.chunkCounts(),
+                    new StitcherSwitch(LongList.of(), List.of(), 0, 0, /* isComplete= */ true),
+                    round.edgeCounts(),
+                    Collections.nCopies(round.chunkCounts().length, List.of()));
+            attempt.switchLabels(createSwitch(StageRequest.Switch.ANY_VERSION, unchanged), this);
         } else {
-            finishPart.run();
+            attempt.runPausedRound(this);
         }
     }
 
@@ -309,8 +338,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
                         createCounts.apply(0)),
                 IntStream.range(1, members.size())
                         .mapToObj(index -> new StageRequest.SwitchRemoval.SharingResult(
-                                members.get(index).operationId(),
-                                new OperationResult(version + 1, createCounts.apply(index), List.of())))
+                                members.get(index).operationId(), createCounts.apply(index)))
                         .toList(),
                 blocks,
                 round.inlineChunks());

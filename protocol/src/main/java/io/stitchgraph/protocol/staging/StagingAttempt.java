@@ -238,7 +238,8 @@ public final class StagingAttempt {
                         request -> switchLabels(request, rounds))));
     }
 
-    private void switchLabels(StageRequest.AnySwitch request, Rounds rounds) {
+    /** Sends request. If it has no effect, it continues with {@link #catchUp}. */
+    public void switchLabels(StageRequest.AnySwitch request, Rounds rounds) {
         if (!fitsLogEntry(request.labels().changes())) {
             listener.fail(
                     "the operation changes too many components of heavyThreshold=%d nodes or more for one version; split it into several"

@@ -4,6 +4,7 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.edge.RemovalRule;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,6 +27,14 @@ public record RemovalSet(List<RemovalRule> rules, boolean removesIsolatedNodes) 
         return rules.stream()
                 .flatMap(rule -> rule instanceof RemovalRule.Edges(List<Edge> edges) ? edges.stream() : Stream.empty())
                 .toList();
+    }
+
+    public long countDistinctEdges() {
+        return listEdges().stream()
+                .map(edge -> List.of(
+                        ByteBuffer.wrap(edge.source()), ByteBuffer.wrap(edge.target()), ByteBuffer.wrap(edge.type())))
+                .distinct()
+                .count();
     }
 
     /** The result may have duplicates. */

@@ -79,9 +79,9 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
                                 List.of()));
             }
             case StageRequest.AnySwitch any
-            when any.labels().stageId() == stageId && any.labels().version() == version && isAlive(operations) -> {
+            when any.labels().stageId() == stageId && any.labels().canFollow(version) && isAlive(operations) -> {
                 StageRequest.Switch request = any.labels();
-                OperationTable completed = completeOperations(any, operations);
+                OperationTable completed = completeOperations(any, operations, version + 1);
                 yield completed == null
                         ? null
                         : new Change(
@@ -107,10 +107,11 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
     }
 
     /** Returns null if an operation that shares the switch has ended. */
-    private @Nullable OperationTable completeOperations(StageRequest.AnySwitch request, OperationTable operations) {
-        OperationResult result = request.labels().createResult();
+    private @Nullable OperationTable completeOperations(
+            StageRequest.AnySwitch request, OperationTable operations, long newVersion) {
+        var result = new OperationResult(newVersion, request.labels().resultCounts(), List.of());
         OperationTable table =
-                operations.applyChange(new OperationChange.Complete(operationId, attempt, result), result.version());
+                operations.applyChange(new OperationChange.Complete(operationId, attempt, result), newVersion);
         if (request instanceof StageRequest.SwitchRemoval removal) {
             for (StageRequest.SwitchRemoval.SharingResult sharing : removal.sharingResults()) {
                 OperationRecord record = table.findRecord(sharing.operationId());
@@ -119,8 +120,10 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
                 }
                 table = table.applyChange(
                         new OperationChange.Complete(
-                                record.id(), record.attempt().number(), sharing.result()),
-                        result.version());
+                                record.id(),
+                                record.attempt().number(),
+                                new OperationResult(newVersion, sharing.counts(), List.of())),
+                        newVersion);
             }
         }
         return table;

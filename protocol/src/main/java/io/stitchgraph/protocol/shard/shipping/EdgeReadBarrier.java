@@ -74,7 +74,8 @@ public final class EdgeReadBarrier {
         long version = status.getLimit(shardId).version();
         if (version > newest.version()) {
             newest = new Coverage(version, cutIndex);
-            if (!waiters.isEmpty()) {
+            // The read that has requested a version may wait on a follower.
+            if (!waiters.isEmpty() || getEdgeVersion() < status.requestedVersion()) {
                 logAssignments.run();
             }
             handleLogProgress();
