@@ -29,5 +29,5 @@ has ended was rejected: an abandoned upload would delay a block for 10 minutes.
 **Merging an export** must not block a node that exists, and a hash does not name its node. The importer hashes every key of the cluster. A node that is
 created between that scan and the block keeps the edges that it has by then.
 
-**Evidence.** `BlockTest` cuts a server off during a block and during an unblock, and writes through it. Without the root's test, the edge, the ban and
-the node write each create the blocked node.
+**Evidence.** `BlockTest` cuts a server off during a block and during an unblock, and writes through it. Without the root's test it fails, because the
+write stores the blocked edge.

@@ -2,6 +2,7 @@ package io.stitchgraph.simulation;
 
 import static io.stitchgraph.simulation.ViolationError.checkThat;
 
+import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
@@ -65,7 +66,18 @@ final class ChunkedExport {
         chunk.banChanges().forEach(change -> bans.add(StoredBan.decodeBan(change)));
         ExportChunk.Position next = chunk.next();
         if (next == null) {
-            isComplete = true;
+            // Like the HTTP export, which ends with the blocks of its version.
+            lastCall = client.<ExportChunk>sendCall(
+                            "readBlocks",
+                            serverId,
+                            TIMEOUT_MILLIS,
+                            (service, callback) -> service.getOperations()
+                                    .readBlocks(
+                                            version,
+                                            TIMEOUT_MILLIS,
+                                            Callback.create(
+                                                    _ -> callback.handleSuccess(chunk), callback::handleFailure)))
+                    .addSuccessHandler(_ -> isComplete = true);
             return;
         }
         lastCall = client.<ExportChunk>sendCall(
