@@ -61,7 +61,9 @@ public final class HubFinder {
 
     public void handleVersionUpdate(StreamMessage.VersionUpdate update) {
         long nowNanos = context.getNanoTime();
-        if (!samples.isEmpty() && nowNanos - samples.getLast().nanos() < SAMPLE_NANOS) {
+        // A new cluster skips from version 0, which would turn the ranking by growth into the costlier one by degree.
+        if (update.version() == 0
+                || (!samples.isEmpty() && nowNanos - samples.getLast().nanos() < SAMPLE_NANOS)) {
             return;
         }
         samples.addLast(new Sample(nowNanos, update.version()));
