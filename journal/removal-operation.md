@@ -1,0 +1,52 @@
+# The removal operation
+
+**Problem.** A removal must split components exactly, in one version, while 300,000 edges a second arrive. The edge store already applied rules, and bulk loads already had stages and
+a switch. Three things were open: where the request is durable, how a plan of minutes catches up with the writes, and how the last round sees edges that are still in outboxes.
+
+## Where the request waits
+
+| Option | Result |
+| --- | --- |
+| In every shard's log before the 202, as first designed | It needs an upload state, receipts across a recovery of the root, and all shards for the 202. An activation would have to list the operations that share it. Not built. |
+| **In the root's state, and in the shards' logs for each attempt** | One root entry makes it durable, and the operation exists exactly if its rule does. The shards store the rules of a whole switch under the stage's id, so sharing needed no change to the activation. |
+
+The price is a root entry of up to 6 MiB. The first version had no bound on their sum: 64 of them exceed the smallest heap.
+
+The table of operations keeps 100 ended records, and one switch ends up to 64. Two switches could therefore evict a removal before its client had polled, and a retry with its
+`requestId` would have run it again. Every server copies that table at each change, so the root keeps the last 5,000 removals beside it instead.
+
+## Catching up
+
+| Option | Result |
+| --- | --- |
+| Label all pairs since the plan again in each round | A million parts in every round, which never converges |
+| The load's distributed forest | It takes a barrier for each level and three for the components. Its running maximum assumes that sizes only grow. Not built. |
+| **Connect each label's changes at its home** | A removal only refines labels, so every group lies within one. No distributed union-find is needed, and a round has seven barriers. |
+
+Two observations made that small. A link goes to every shard that has nodes of its unit anyway, so each shard follows the chains by itself. And the own vertex of a label always keeps it, so a live label
+is never linked and no chain has a cycle. The design had a restart for the case that a heavy label is detached. That is only slow, so it is gone.
+
+One worker gets all of the giant's changes of a round. That is the rate at which one thread of the root merges, but the first round after a plan of three minutes would hold several million
+vertices (extrapolated; not run at that scale).
+
+Two rare cases restart the attempt, because handling them needs an index from labels to their units: an isolated node loses the ban that kept it, and a label that has only linked units is absorbed and detached.
+
+**Evidence.** `RemovalCatchUpTest` passed 150 seeds. Each of four planted defects failed it, in this many of its 8 seeds: no ban changes (8), moving members that were moved or removed already (8), no links for
+absorbed labels (5), and no correction of the count for an edge that is written again (5).
+
+## The paused round
+
+The design read every outbox in the paused round. The planners instead request a round of shipping, so that both read only the edge store. A shipment is confirmed by the root's cut, and under load its
+entry also has writes, whose report the pause holds back: the round would wait for the end of the pause.
+
+| Option | Result |
+| --- | --- |
+| Expire every report until the paused version is shipped | It works, but every write goes round in a loop meanwhile. |
+| **A flag on reports with shipments, which alone pass** | The other writes wait, and are resolved once. Without either, `switchesInItsFirstPauseDuringContinuousWrites` fails. |
+
+With 181 shards, requested rounds are 260 ms apart, so reading the outboxes would be faster there. That is not measured.
+
+A local plan first took two unpaused rounds, of 100 to 145 ms together, because a round above 50 ms counted as not converged. Each of its rounds reads the same nodes, so it now goes straight to the pause.
+Listed edges that all exist and split nothing need no pause at all, since later writes cannot change that.
+
+Switches are not spaced, although the design kept them 100 pauses apart. A client that removes one node after another would wait seconds for each. Waiting removals share a switch instead: 218 removals from 100 concurrent clients took 8 versions.
