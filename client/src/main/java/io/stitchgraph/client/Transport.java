@@ -100,8 +100,11 @@ final class Transport implements AutoCloseable {
         if (smallCallCount.get() < CALLS_BEFORE_STREAMS && smallCallCount.incrementAndGet() == CALLS_BEFORE_STREAMS) {
             startStreams();
         }
-        HedgeDelay hedgeDelay =
-                operation instanceof Operations.WriteBans ? null : isWrite ? writeHedgeDelay : readHedgeDelay;
+        // A search takes as long as its graph requires, so its latency must neither cause hedges nor delay those of
+        // checks.
+        boolean isHedged =
+                !(operation instanceof Operations.WriteBans || operation instanceof SearchOperations.FindPath);
+        HedgeDelay hedgeDelay = !isHedged ? null : isWrite ? writeHedgeDelay : readHedgeDelay;
         return startCall(
                 operation, new Route(true, isWrite, operation.findRoutingKey(), null, null, hedgeDelay), settings);
     }

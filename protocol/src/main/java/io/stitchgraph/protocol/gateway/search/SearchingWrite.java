@@ -194,7 +194,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
                 confirmation == null ? OwnEdges.NONE : requireNonNull(ownEdges),
                 Callback.create(
                         path -> handleOutcome(state, path, null),
-                        (code, message) -> handleOutcome(state, null, new NearestBan.Failure(code, message))));
+                        (code, message) -> handleOutcome(state, null, createFailure(code, message))));
         state.search = search;
         state.confirmation = confirmation;
         if (confirmation == null) {
@@ -202,6 +202,15 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         }
         services.gateway().context().addCount(Counter.SEARCHES, 1);
         admission.startRequest(search, 1, MAX_SEARCH_COUNT, Math.max(0, (deadlineNanos - getNanoTime()) / MILLISECOND));
+    }
+
+    /** The timeout of a search is only what remains of the request's, which the client would not recognize. */
+    private static NearestBan.Failure createFailure(ErrorCode code, String message) {
+        return new NearestBan.Failure(
+                code,
+                code == ErrorCode.DEADLINE_EXCEEDED
+                        ? "the search did not end within the request's timeoutMillis"
+                        : message);
     }
 
     private static void cancelSearch(KeyState state) {
