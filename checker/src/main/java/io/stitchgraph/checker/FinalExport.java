@@ -1,7 +1,10 @@
 package io.stitchgraph.checker;
 
 import io.stitchgraph.checker.Event.Exchange;
+import io.stitchgraph.oracle.Edge;
 import io.stitchgraph.oracle.FinalGraph;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,6 +16,10 @@ final class FinalExport {
     private record Export(FinalGraph graph, Set<Integer> shardIds) {}
 
     private final NavigableMap<Long, Export> exportsByVersion = new TreeMap<>();
+
+    /** The exports have mostly the same edges, and share one instance of each. */
+    private final Map<Edge, Edge> distinctEdges = new HashMap<>();
+
     private final Report report;
 
     FinalExport(Report report) {
@@ -27,7 +34,11 @@ final class FinalExport {
         export.shardIds().add(shardId);
         exchange.response().lines().map(Json::parseTree).forEach(line -> {
             if (line.has("source")) {
-                export.graph().addEdge(shardId, Json.parseEdge(line), Json.getLong(line, "version"));
+                export.graph()
+                        .addEdge(
+                                shardId,
+                                distinctEdges.computeIfAbsent(Json.parseEdge(line), edge -> edge),
+                                Json.getLong(line, "version"));
             } else if (line.has("node") && !line.has("bare")) {
                 export.graph()
                         .addBanChange(

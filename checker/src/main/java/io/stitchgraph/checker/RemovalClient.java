@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.checker.Request.Purpose;
 import io.stitchgraph.oracle.Edge;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,10 +33,12 @@ final class RemovalClient {
     }
 
     private static final int MAX_VERSION_COUNT = 20;
+    private static final Duration PAUSE_FOR_EACH_ROUND = Duration.ofSeconds(40);
 
     private final RecordingClient client;
     private final RequestGenerator generator;
     private final OperationClient operations;
+    private final AtomicInteger turnCount = new AtomicInteger();
     private final List<Long> removalVersions = new ArrayList<>();
 
     /** The request whose client was interrupted before it saw the end. */
@@ -52,9 +56,11 @@ final class RemovalClient {
         return List.copyOf(removalVersions);
     }
 
-    /** Takes the kinds in turn. */
-    synchronized void runNextOperation(RandomGenerator random) throws InterruptedException {
-        runOperation(random, Kind.values()[operationCount % Kind.values().length]);
+    /** Takes the kinds in turn. Each round waits longer, because the check keeps a copy of the graph for each removal. */
+    void runNextOperation(RandomGenerator random) throws InterruptedException {
+        int turn = turnCount.getAndIncrement();
+        Thread.sleep(PAUSE_FOR_EACH_ROUND.multipliedBy(turn / Kind.values().length));
+        runOperation(random, Kind.values()[turn % Kind.values().length]);
     }
 
     synchronized void runOperation(RandomGenerator random, Kind kind) throws InterruptedException {
