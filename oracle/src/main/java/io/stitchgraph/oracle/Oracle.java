@@ -83,7 +83,7 @@ public final class Oracle {
     /** Takes every valid ban write, whatever its outcome, in any order. */
     public void checkBanWrite(BanWrite write, Object evidence) {
         banChecker.addWrite(write, evidence);
-        removalChecker.checkBanWrite(write, evidence);
+        removalChecker.addBanWrite(write, evidence);
     }
 
     /** Takes the count of a dry run that has read version. */

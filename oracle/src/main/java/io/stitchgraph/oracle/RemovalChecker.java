@@ -23,10 +23,14 @@ final class RemovalChecker {
     /** @param storedVersion a version from which on the write has stored the edge, if it has at all */
     private record Write(Outcome outcome, long storedVersion) {}
 
+    private record Ban(BanWrite write, Object evidence) {}
+
     private final StoredHistory history;
     private final EdgeWriteChecker edgeWrites;
     private final Findings findings;
     private final List<Removal> removals;
+    private final List<Ban> bans = new ArrayList<>();
+    private final Map<String, Long> startTimesByIdempotencyKey = new HashMap<>();
     private final Set<Edge> undoneEdges = new HashSet<>();
     private final Map<Edge, List<Write>> writesByEdge = new HashMap<>();
     private final Map<Edge, List<BulkLoad>> loadsByEdge = new HashMap<>();
@@ -68,11 +72,24 @@ final class RemovalChecker {
         }
     }
 
-    /** A removal of nodes must fail instead of erasing a ban that its requester cannot have known. */
-    void checkBanWrite(BanWrite write, Object evidence) {
+    void addBanWrite(BanWrite write, Object evidence) {
+        bans.add(new Ban(write, evidence));
+        if (!write.idempotencyKey().isEmpty()) {
+            startTimesByIdempotencyKey.merge(
+                    write.idempotencyKey(), write.outcome().startTime(), Math::min);
+        }
+    }
+
+    /**
+     * A removal of nodes must fail instead of erasing a ban that its requester cannot have known. The copies of a request
+     * are one request, which begins with the first.
+     */
+    private void checkBanWrite(BanWrite write, Object evidence) {
+        long startTime = startTimesByIdempotencyKey.getOrDefault(
+                write.idempotencyKey(), write.outcome().startTime());
         for (Removal removal : removals) {
             if (write.banned()
-                    && write.outcome().startTime() > removal.acceptedTime()
+                    && startTime > removal.acceptedTime()
                     && write.outcome().version() < removal.getVersion()
                     && write.keys().stream()
                             .anyMatch(key -> removal.getListedKeys().contains(key)
@@ -100,6 +117,7 @@ final class RemovalChecker {
 
     /** Follows the last write. */
     void checkRemovals() {
+        bans.forEach(ban -> checkBanWrite(ban.write(), ban.evidence()));
         Segment previous = null;
         for (Segment segment : history.getSegments()) {
             if (previous != null) {
