@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ReadMode;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GatewayLoopTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
-    void freshReadJoinsNoRoundThatBeganBeforeItsArrival(int seed) {
+    void readJoinsNoRoundThatBeganBeforeItsArrival(int seed) {
         ScriptedCluster script = createCluster(seed, 1);
         int writerId = script.getLeaderId(0);
         int readerId = script.cluster.getServerIds().stream()
@@ -35,10 +36,13 @@ class GatewayLoopTest {
         long version = write.getResult().stamp().version();
         assertThat(earlierRead.isDone()).isFalse();
 
-        Components result =
-                script.client.waitForCall(script.sendFreshRead(readerId, "a")).getResult();
+        // A fresh read would hide an old confirmation behind its early lookups. This one fails if its version is above
+        // it.
+        Call<Components> read = script.client.readComponents(
+                readerId, List.of("a"), new ReadMode.Pinned(version), RecordingClient.DEFAULT_TIMEOUT_MILLIS);
+        Components result = script.client.waitForCall(read).getResult();
 
-        assertThat(result.stamp().version()).isGreaterThanOrEqualTo(version);
+        assertThat(result.stamp().version()).isEqualTo(version);
         assertThat(result.nodes().getFirst().size()).isEqualTo(3);
         script.recoverAndAudit();
     }
