@@ -65,6 +65,11 @@ stream for each server. With the lookups on the HTTP threads, and with the chang
 
 These were switches in the scratch build, and are not in the history.
 
+## Result
+
+**The targets are missed.** With all changes, and those to the edge store and the gateway, the scratch build's three windows at the full rate had a write p99 of 8.4 to 10.2 ms and a read p99 of 3.2 to 4.0.
+That undoes the loss since 0.5.0, and is not half of its 10 to 11 and 3.9. Saturation was 1.5 times that of 0.5.0 in one run, on a graph a tenth the size. Neither alternated with 0.5.0.
+
 ## What remains
 
 Before the last two changes, each request above the 98th percentile was matched with the longest stall that overlapped it.
