@@ -24,7 +24,7 @@ final class EdgeWriteChecker {
 
     /**
      * A removal can take an edge of a large write before the write has ended. A small one is whole at its version, and
-     * explains an edge only in a version that has all of its edges.
+     * explains an edge only in a version that has all of its edges, except those that it may have skipped for a block.
      */
     void checkWrite(List<Edge> edges, Outcome outcome, Object evidence) {
         long presentVersion = edges.size() <= MAX_ATOMIC_EDGE_COUNT
@@ -36,7 +36,12 @@ final class EdgeWriteChecker {
                 if (lifetime.firstVersion() > outcome.priorObservedVersion()
                         && canReach(edge, outcome, lifetime.firstVersion())
                         && (edges.size() > MAX_ATOMIC_EDGE_COUNT
-                                || findAbsentEdge(edges, lifetime.firstVersion())
+                                || findAbsentEdge(
+                                                edges,
+                                                Math.min(
+                                                        outcome.priorAcknowledgedVersion() + 1,
+                                                        lifetime.firstVersion()),
+                                                lifetime.firstVersion())
                                         .isEmpty())) {
                     explainedAdditions.add(new Addition(edge, lifetime.firstVersion()));
                 }
@@ -109,10 +114,6 @@ final class EdgeWriteChecker {
                 load.edges().forEach(edge -> explainedAdditions.add(new Addition(edge, version)));
             }
         }
-    }
-
-    private Optional<Edge> findAbsentEdge(List<Edge> edges, long version) {
-        return findAbsentEdge(edges, version, version);
     }
 
     /** Excuses an edge that was blocked at any version from startVersion on. */
