@@ -31,6 +31,27 @@ microseconds that the stores' workers spend on searches for each payment. Other 
 The cache on the replica needs no invalidation, because it asks the runs whether the node has an entry after the cached version. One on the gateway would also save the round trips, but every gateway
 would need the keys of all new edges.
 
+## Latency
+
+Six servers on 24 of 32 AMD EPYC vCPUs, loopback, 300,000 edges/s and 40,000 queries/s, with 12% merging edges and 82% repeats:
+
+```sh
+bin/benchmark --server-cpus 8-31 --client-cpus 0-7 --profile hubs --merge-share 0.12 --repeat-share 0.82 --preload 4000000 \
+    --warmup 10 --duration 5 --connections 8192 --rate 300000 [--nearest-ban [--max-lag-millis 0]]
+```
+
+Each cell has the write-then-check latencies of three runs in turn, in ms. No request failed, and no answer was wrong.
+
+| Search | Commit | p50 | p99 | p99.9 | Server cores |
+| --- | --- | --- | --- | --- | --- |
+| None | 8cf53003 | 4.4, 4.0, 3.8 | 10.0, 8.7, 8.4 | 14, 12, 11 | 15 |
+| Lag up to 2 s | 8cf53003 | 6.6, 7.0, 5.6 | 48, 22, 29 | 94, 31, 75 | 19 |
+| Fresh | 8cf53003 | 24, 26, 22 | 54, 60, 59 | 71, 74, 79 | 19 |
+| Lag up to 2 s, on the protocol loop and without the replica's cache | 4c2b8a68 | 206, 819, 1,273 | 393, 1,583, 1,814 | 407, 1,605, 1,844 | 17 to 19 |
+
+The last row is from an earlier series with steps of 6 s, and served only 219,000 to 281,000 edges/s. **Both targets are missed:** the stale p99 is 3.3 times that without a search instead of 1.5, and the
+fresh one 59 ms instead of 50. The stale median is 1.7 times. In the stale runs the p99 of plain reads also rises, from 4 to between 9 and 25 ms, so whole loops stall. Their cause has not been found.
+
 ## Wrong guesses
 
 - I expected the store's reads to be the limit. It was the protocol loop, which ran all searches: with the gateways on the HTTP threads, writes with `nearestBan` were at first still sent to the main one.
