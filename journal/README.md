@@ -30,6 +30,17 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Frames in a large cluster](relay-pacing.md)
 - [Latency on 200 machines](large-cluster-latency.md)
 - [Logging a payment where it arrives, and shipping its edges](local-log.md)
+- [Pacing of links, and relays](link-pacing.md)
+
+## Searches and removal
+
+- [Searches for paths and the nearest ban](search.md)
+- [Searches a second against Neo4j](search-comparison.md)
+- [A console for the giant component](investigation-console.md)
+- [Finding hubs without a scan or a counter](hubs.md)
+- [The removal operation](removal-operation.md)
+- [Splits in the label index, and the local planner](splits.md)
+- [Blocks that are exact without a cost for other clusters](blocks.md)
 
 ## Edge storage
 
@@ -37,6 +48,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Edge store: packed files that merges replace one by one](edge-store-layout.md)
 - [Checkpoints, compaction and the log's latency](background-io.md)
 - [Edge store: both directions, removals, periods and repeats](edge-directions-and-removal.md)
+- [Edge store: the cost of storing an edge](edge-store-cost.md)
 
 ## Replication and recovery
 
@@ -83,6 +95,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 ## Server process
 
 - [Server threads and CPU time on one machine](server-threads.md)
+- [Several event loops in a server, and the tail of a check](event-loops.md)
 - [HTTP threads and the handoff](http-threads.md)
 - [The HTTP hot path](http-hot-path.md)
 - [Ordering and admission in the HTTP layer](http-admission.md)
@@ -97,6 +110,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 
 - [The Java client's transport and failover](client-transport.md)
 - [The Java client's streams, routing and deadlines](client-routing.md)
+- [The Python client](python-client.md)
 - [Parsing, header detection and resuming in import](import-parsing.md)
 - [Key columns and input formats in import](import-key-columns.md)
 - [A restore that is whole or refuses](restore.md)

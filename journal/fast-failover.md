@@ -85,3 +85,8 @@ Two later runs, after the last change to removals, began on a calmer host:
 The warm-up's request count shows how much processor time the new JVM got. The three starts on disk that missed nothing
 completed 26,000 to 31,000 requests, and all others 2,000 to 17,000. Lookups in memory were slow at those times too, so
 the likely cause is the host's other work. That is not proven, and separate machines were not measured.
+
+## A pre-vote during a handover
+
+In one of 20 simulated handovers of the root, checks waited 190 ms. A replica had just become eligible after its restart, and sent a pre-vote as the successor's vote request arrived. It granted that vote, but went on
+with its own campaign, which deposed the new leader and then lost for its shorter log. Granting a vote now ends an open pre-vote. `DeadlineTest` showed this by chance at commit 09e39ae6, and no script forces that order.

@@ -8,7 +8,7 @@ from stitchgraph._errors import StitchgraphError
 
 
 class Edge(NamedTuple):
-    """An edge to write. A key of None is invalid, so `skip_invalid` skips its edge."""
+    """An edge to write. A key of None is invalid, so `skip_invalid` skips its edge. An empty type is "link"."""
 
     source: str | None
     target: str | None
