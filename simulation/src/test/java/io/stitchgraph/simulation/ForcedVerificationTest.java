@@ -132,8 +132,8 @@ class ForcedVerificationTest {
 
     /** The merge exhausts the root's ranking, so each of its leaders must scan the suspended shard. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void listsLargestComponentsBesideSuspendedShard(boolean hasRootDroppedOutcomes) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void listsLargestComponentsBesideSuspendedShard(boolean hasRootDroppedOutcomes, boolean restartsRootLeader) {
         var script = new ScriptedCluster(1, 12, 2);
         List<Integer> replicaIds = script.getReplicaIds(0);
         int gatewayId = script.findServerOutside(0);
@@ -149,20 +149,27 @@ class ForcedVerificationTest {
         script.runFor(Duration.ofSeconds(hasRootDroppedOutcomes ? 4 : 0));
         wipeServers(script, lostIds);
         startAndForce(script, replicaIds, lostIds.getFirst());
-        // It stays down, because a restarted replica can serve the dropped deltas while it replays its log.
-        script.getServer(script.getLeaderId(ROOT)).crash();
+        if (restartsRootLeader) {
+            restartServers(script, List.of(script.getLeaderId(ROOT)));
+        } else {
+            script.getServer(script.getLeaderId(ROOT)).crash();
+        }
         script.runFor(Duration.ofSeconds(10));
 
         assertThat(script.cluster.describeServers()).contains("waitReason=suspended: shard 0");
-        assertThat(script.cluster.findStatus(gatewayId).orElseThrow().graph().largestComponents().stream()
-                        .map(component -> component.size()))
-                .isEqualTo(
-                        List.of(260L, 4L, 2L, 2L, 2L, 2L, 2L, 2L, 2L, 2L).subList(0, hasRootDroppedOutcomes ? 2 : 10));
-        // Once the root has dropped the deltas, no replica has the current labels, so no further rank can be proven.
-        assertThat(script.client
-                        .waitForCall(script.sendFreshRead(gatewayId, script.findKey("lost0", 0)))
-                        .isSuccessful())
-                .isEqualTo(!hasRootDroppedOutcomes);
+        List<Long> sizes = script.cluster.findStatus(gatewayId).orElseThrow().graph().largestComponents().stream()
+                .map(component -> component.size())
+                .toList();
+        boolean hasCurrentLabels = script.client
+                .waitForCall(script.sendFreshRead(gatewayId, script.findKey("lost0", 0)))
+                .isSuccessful();
+        // A restarted root replica may serve the dropped deltas while it replays its log.
+        if (!hasRootDroppedOutcomes || !restartsRootLeader) {
+            assertThat(hasCurrentLabels).isEqualTo(!hasRootDroppedOutcomes);
+        }
+        // Without the current labels, no further rank can be proven.
+        assertThat(sizes)
+                .isEqualTo(List.of(260L, 4L, 2L, 2L, 2L, 2L, 2L, 2L, 2L, 2L).subList(0, hasCurrentLabels ? 10 : 2));
     }
 
     @Test

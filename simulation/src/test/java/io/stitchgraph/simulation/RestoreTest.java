@@ -39,7 +39,7 @@ class RestoreTest {
                 waitFor(sendRead(0, ReadMode.FRESH)).getResult().stamp().version();
         long restoreId = sendStep(BEGIN).orElseThrow().id();
         long partialVersion = writeEdge("account:1", "card:1");
-        assertNoAnswerAfter(emptyVersion);
+        assertNoAnswerAfter(emptyVersion, partialVersion);
         assertRefusedEverywhere(partialVersion, "no export is known to be loaded whole");
         assertThat(sendStep(BEGIN).orElseThrow().id()).isEqualTo(restoreId);
         assertThat(finishShard(restoreId + 1, 1)).isPresent();
@@ -223,8 +223,7 @@ class RestoreTest {
         long laterVersion = writeEdge("account:3", "card:3");
         assertThat(sendStep(new RestoreStep.Begin(laterVersion, "original", EXPORT_VERSION, true)))
                 .isPresent();
-        writeEdge("account:4", "card:4");
-        assertNoAnswerAfter(laterVersion);
+        assertNoAnswerAfter(laterVersion, writeEdge("account:4", "card:4"));
         assertRefusedEverywhere(laterVersion, "no export is known to be loaded whole");
         assertThat(sendStep(new RestoreStep.End())).isEmpty();
         assertThat(waitFor(sendPinnedRead(1, laterVersion)).isSuccessful()).isTrue();
@@ -286,32 +285,48 @@ class RestoreTest {
     }
 
     /** Until a server learns of the restore, as it does from a fresh read, its stale reads may show the graph before it. */
-    private void assertNoAnswerAfter(long lastVersion) {
+    private void assertNoAnswerAfter(long lastVersion, long partialVersion) {
+        List<Call<Components>> staleReads = new ArrayList<>();
+        List<Call<?>> futureReads = new ArrayList<>();
+        List<Call<?>> otherCalls = new ArrayList<>();
         for (int serverId : script.cluster.getServerIds()) {
-            Call<Components> staleRead = waitFor(sendRead(serverId, STALE));
-            if (staleRead.isSuccessful()) {
-                assertThat(staleRead.getResult().stamp().version()).isLessThanOrEqualTo(lastVersion);
-            }
-            assertThat(waitFor(sendRead(serverId, ReadMode.FRESH)).getErrorCode())
-                    .isEqualTo(ErrorCode.UNAVAILABLE);
+            staleReads.add(sendRead(serverId, STALE));
+            futureReads.add(sendPinnedRead(serverId, EXPORT_VERSION));
+            otherCalls.addAll(sendCurrentCalls(serverId, partialVersion));
         }
+        for (Call<?> futureRead : futureReads) {
+            assertThat(waitFor(futureRead).describeFailure()).containsAnyOf("end-restore", "above the latest version");
+        }
+        for (Call<Components> staleRead : staleReads) {
+            if (waitFor(staleRead).isSuccessful()) {
+                assertThat(staleRead.getResult().stamp().version()).isLessThanOrEqualTo(lastVersion);
+            } else {
+                otherCalls.add(staleRead);
+            }
+        }
+        for (Call<?> call : otherCalls) {
+            assertThat(waitFor(call).describeFailure()).as(call.toString()).contains("UNAVAILABLE", "end-restore");
+        }
+    }
+
+    /** Sends calls that no version from before the restore can answer. */
+    private List<Call<?>> sendCurrentCalls(int serverId, long version) {
+        return List.of(
+                sendRead(serverId, ReadMode.FRESH),
+                sendPinnedRead(serverId, version),
+                sendCheck(serverId),
+                script.client.<ExportChunk>sendCall(
+                        "export",
+                        serverId,
+                        TIMEOUT_MILLIS,
+                        (service, callback) -> service.startExport(null, ReadMode.FRESH, TIMEOUT_MILLIS, callback)));
     }
 
     private void assertRefusedEverywhere(long version, String expectedReason) {
         for (int serverId : script.cluster.getServerIds()) {
-            List<Call<?>> calls = List.of(
-                    sendRead(serverId, ReadMode.FRESH),
-                    sendRead(serverId, STALE),
-                    sendPinnedRead(serverId, 0),
-                    sendPinnedRead(serverId, version),
-                    sendPinnedRead(serverId, EXPORT_VERSION),
-                    sendCheck(serverId),
-                    script.client.<ExportChunk>sendCall(
-                            "export",
-                            serverId,
-                            TIMEOUT_MILLIS,
-                            (service, callback) ->
-                                    service.startExport(null, ReadMode.FRESH, TIMEOUT_MILLIS, callback)));
+            List<Call<?>> calls = new ArrayList<>(List.of(
+                    sendRead(serverId, STALE), sendPinnedRead(serverId, 0), sendPinnedRead(serverId, EXPORT_VERSION)));
+            calls.addAll(sendCurrentCalls(serverId, version));
             for (Call<?> call : calls) {
                 assertThat(waitFor(call).describeFailure())
                         .as(call.toString())
