@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a history. Times are microseconds since the Unix epoch, advanced by the recorder's monotonic clock. */
@@ -35,7 +36,9 @@ sealed interface Event {
             boolean isStreamed)
             implements Event {
         boolean succeeded() {
-            return status == 200 || status == 202;
+            return status == 200
+                    || (status == 202
+                            && Set.of(Request.REMOVALS, Request.UNBLOCKS).contains(request.path()));
         }
 
         JsonNode parseResponse() {
