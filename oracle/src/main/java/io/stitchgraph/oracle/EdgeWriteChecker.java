@@ -60,8 +60,13 @@ final class EdgeWriteChecker {
         }
     }
 
+    /** An earlier attempt of the gateway may have stored a skipped edge before its block, but not after the write's version. */
     void checkSkippedEdges(List<Edge> edges, Outcome outcome, Object evidence) {
         for (Edge edge : edges) {
+            history.getLifetimes(edge).stream()
+                    .map(Lifetime::firstVersion)
+                    .filter(version -> version > outcome.priorObservedVersion() && version < outcome.version())
+                    .forEach(version -> explainedAdditions.add(new Addition(edge, version)));
             findings.addCount("skipped edges", 1);
             if (!history.isBlocked(
                     edge, Math.min(outcome.priorAcknowledgedVersion() + 1, outcome.version()), outcome.version())) {

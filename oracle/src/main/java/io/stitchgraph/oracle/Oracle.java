@@ -69,6 +69,7 @@ public final class Oracle {
     /** Takes the edges that an acknowledged write has skipped because they name a blocked node. */
     public void checkSkippedEdges(List<Edge> edges, Outcome outcome, Object evidence) {
         edgeWriteChecker.checkSkippedEdges(edges, outcome, evidence);
+        removalChecker.addEdgeWrite(edges, outcome.dropAcknowledgement());
     }
 
     /**

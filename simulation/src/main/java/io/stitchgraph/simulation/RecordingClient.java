@@ -115,8 +115,6 @@ final class RecordingClient {
                     history.skips().add(new History.Skip(selectEdges(edges, result, /* isSkipped= */ true), outcome));
                     history.edgeWrites()
                             .add(new History.EdgeWrite(selectEdges(edges, result, /* isSkipped= */ false), outcome));
-                    // An earlier attempt of the gateway may have stored all edges before the block.
-                    history.edgeWrites().add(new History.EdgeWrite(edges, outcome.dropAcknowledgement()));
                 });
         return call.addSuccessHandler(result -> recordComponents(call, checkKeys, getComponents.apply(result)));
     }
