@@ -202,10 +202,15 @@ final class StoreFixture {
             for (String key : keys.subList(results.size(), keys.size())) {
                 Neighborhood.writeRequest(key.getBytes(UTF_8), maxDegree, pageBytes, new byte[0], requests);
             }
-            for (ByteReader pages = readPages(requests, version, maxResultBytes); pages.hasRemaining(); ) {
+            ByteReader pages = readPages(requests, version, maxResultBytes);
+            while (pages.hasRemaining()) {
+                assertThat(pages.getPosition()).isLessThan(maxResultBytes);
                 Neighborhood page = Neighborhood.decode(pages);
                 byte[] key = keys.get(results.size()).getBytes(UTF_8);
                 results.add(new Neighbors(page.degree(), listPages(key, page, version, pageBytes)));
+            }
+            if (results.size() < keys.size()) {
+                assertThat(pages.getPosition()).isGreaterThanOrEqualTo(maxResultBytes);
             }
         }
         return results;
