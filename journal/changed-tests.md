@@ -39,6 +39,29 @@ judge the tests of restores and bans.
 | `EdgeWriteChecker` | | The same without removals, and stricter for payments. Not logging redundant edges fails 7 of 10 seeds, and spreading a payment over shards 9 of 10. |
 | `FaultScheduleTest` | | Stricter. Without clean stops, the seeds draw the same faults as before. |
 
+### The second independent check
+
+A model that wrote none of them read the changes from 10b6641a on, and two earlier ones. It ran originals against 3e08c129. It did not compare the
+rewritten `ConsoleBrowserTest` with its predecessor, and did not run the history checker on processes. No change hid a wrong answer.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `ForcedVerificationTest.listsLargestComponentsBesideSuspendedShard` | The root's leader stays down instead of restarting | **Lost a case; restored** beside the new one. A restarted replica may serve dropped deltas, so that case needs the full ranking exactly if a fresh read succeeds. |
+| `RestoreTest.refusesOnEveryServerUntilEveryShardIsLoaded` | A first pass allows a stale read from before the restore | The limit is documented. **Looser; tightened:** that pass also delayed the checks, exports and pinned reads. It now sends them to all servers at once. |
+| `RecordingClient`, a write with skipped edges | Recorded again without an acknowledgement | **Looser; tightened.** That excused its edges after any unblock or removal. Only a skipped edge below the write's version is explained now. Seeds 1 to 360 pass. |
+| The history checker, 202 | A success on any path | **Looser; tightened** to removals and unblocks |
+| `EdgeStoreGraphTest` | A read is bounded by bytes instead of edges | **Lost the assertion of where a read ends; restored** in `StoreFixture` |
+| `Fault.POWER_LOSS_BESIDE_DESTROYED_SERVER` | Weight 10 instead of 2, which changes the seeds' draws | Stricter. With weight 2, seeds 1 to 120 pass too, but draw that fault only once. |
+| `RelayTrafficTest` | Counts messages to show the rise of the load, after a warm-up of 300 ms instead of 150 | As strict. The bound on the root's frames is the same, and also holds with 150 ms. |
+| `EdgeDiskUseTest` | Waits 40 s instead of 30 | One original case fails, with 32.9 bytes an edge against 27.5, because the full merge is now paced on purpose. The bounds are the same, and a new case bounds the merge's duration. |
+| `CapacityTest` | 5,000 bytes of filters instead of 10,000 | Stricter |
+| The oracle, loads | An edge may be absent if it was blocked at any time from the load's start | As the upload requires. The same without blocks. |
+| The oracle, bans during a removal | Copies of a request begin with the first | As in `BanChecker`. The same without idempotency keys. |
+| `OperationWorkload` | A load may fail for a block, once the seed has requested one | Documented behavior. It does not check that the load names the blocked node. |
+| The history checker, 422 | A new status | Only a search may have it. The oracle verifies that verdict only for a search with a known version. |
+| `RemovalClient` | Waits 40 s longer in each round | Fewer removals in long runs, for the checker's own memory. The first round is unchanged. |
+| `WriteBatchBuilderTest` | Deleted | Its case is in `ResolutionTest`. |
+
 ## From 0.4.0 to 0.5.0
 
 | Test | Change | Verdict |
