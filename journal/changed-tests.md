@@ -57,6 +57,10 @@ rewritten `ConsoleBrowserTest` with its predecessor, and did not run the history
 | `CapacityTest` | 5,000 bytes of filters instead of 10,000 | Stricter |
 | The oracle, loads | An edge may be absent if it was blocked at any time from the load's start | As the upload requires. The same without blocks. |
 | The oracle, bans during a removal | Copies of a request begin with the first | As in `BanChecker`. The same without idempotency keys. |
+| The oracle, small writes | A version may lack an edge that was blocked at any time during the write | As a skip requires. The same without blocks, and an acknowledged edge must still be stored. |
+| The oracle, isolated nodes | Their removal is an unban, like that of a listed node | The product's rule for every removed node. The same without removals. |
+| `StagingPropertyTest` | A load's label has its home on a member's shard, not on a random one | Fewer inputs, as the product has no others. It gained removals and more bans. |
+| `GatewayLoopTest` | A pinned read instead of a fresh one | Stricter: the fresh read passed with an old confirmation too. |
 | `OperationWorkload` | A load may fail for a block, once the seed has requested one | Documented behavior. It does not check that the load names the blocked node. |
 | The history checker, 422 | A new status | Only a search may have it. The oracle verifies that verdict only for a search with a known version. |
 | `RemovalClient` | Waits 40 s longer in each round | Fewer removals in long runs, for the checker's own memory. The first round is unchanged. |
