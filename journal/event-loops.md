@@ -67,8 +67,19 @@ These were switches in the scratch build, and are not in the history.
 
 ## Result
 
-**The targets are missed.** With all changes, and those to the edge store and the gateway, the scratch build's three windows at the full rate had a write p99 of 8.4 to 10.2 ms and a read p99 of 3.2 to 4.0.
-That undoes the loss since 0.5.0, and is not half of its 10 to 11 and 3.9. Saturation was 1.5 times that of 0.5.0 in one run, on a graph a tenth the size. Neither alternated with 0.5.0.
+**The targets are missed.** These are alternating runs at the full rate, with `--preload 4000000 --warmup 16 --duration 14` and no instrumentation. The second column has every change since 0.5.0. No run had a miss or a wrong answer.
+
+| Measure | 0.5.0 | 3b02dfa4 |
+| --- | --- | --- |
+| Seconds that the vCPUs waited for the host | 144, 27, 0.4 | 57, 0.6, 0.2 |
+| Write-then-check p50, ms | 12.1, 6.2, 3.8 | 5.5, 3.8, 3.2 |
+| p99 | 33.1, 16.4, 9.9 | 13.5, 9.0, 7.7 |
+| p99.9 | 43, 27, 16 | 21, 15, 26 |
+| Fresh read p99 | 13.9, 6.4, 3.9 | 5.3, 4.5, 3.6 |
+| Server CPU for each payment, µs | 90, 112, 120 | 130, 132, 130 |
+
+Only the last three runs had a quiet host. By those, the write's p99 is 0.8 to 0.9 times that of 0.5.0, and the read's is equal, so the loss from the local log is undone.
+Saturation on 20 cores was 1.5 times that of 0.5.0 in one run, on a graph a tenth the size, and not alternating with it.
 
 ## What remains
 
