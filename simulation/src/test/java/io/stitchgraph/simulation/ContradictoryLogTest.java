@@ -34,6 +34,16 @@ class ContradictoryLogTest {
                 .execute(() -> script.getReplica(leaderId, 0).getReplica().appendEntry(entry));
         script.runFor(Duration.ofSeconds(2));
 
+        // The leader meets the contradiction first, and may copy the checkpoint of a follower that has not met it yet.
+        List<List<String>> stoppedPaths = listCheckpointPaths(script);
+        assertThat(removeSuffixes(stoppedPaths.get(leaderId)))
+                .isIn(checkpointPaths.stream()
+                        .map(ContradictoryLogTest::removeSuffixes)
+                        .toList());
+        script.getReplicaIds(0).stream()
+                .filter(id -> id != leaderId)
+                .forEach(id -> assertThat(stoppedPaths.get(id)).isEqualTo(checkpointPaths.get(id)));
+
         for (int step = 0; step < 100; step++) {
             script.runFor(Duration.ofMillis(50));
             assertThat(script.cluster.getStatuses())
@@ -43,7 +53,14 @@ class ContradictoryLogTest {
         }
         assertThat(script.client.waitForCall(script.sendFreshRead(0, "target")).describeFailure())
                 .startsWith("UNAVAILABLE");
-        assertThat(listCheckpointPaths(script)).isEqualTo(checkpointPaths);
+        assertThat(listCheckpointPaths(script)).isEqualTo(stoppedPaths);
+    }
+
+    /** Keeps each checkpoint's index and file names, without the random suffix of its directory. */
+    private static List<String> removeSuffixes(List<String> paths) {
+        return paths.stream()
+                .map(path -> path.replaceFirst("-\\p{XDigit}+/", "/"))
+                .toList();
     }
 
     private static List<List<String>> listCheckpointPaths(ScriptedCluster script) {

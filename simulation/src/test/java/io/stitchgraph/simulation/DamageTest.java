@@ -123,7 +123,16 @@ class DamageTest {
         assertThat(cluster.findStatus(leaderId).orElseThrow().restartBlocker()).contains("shard 0");
 
         waitForRepairs(1);
-        assertThat(cluster.findStatus(leaderId).orElseThrow().restartBlocker()).isNull();
+        // The delay can also make that server count as slow, which the status names only if nothing else blocks.
+        assertThat(cluster.findStatus(leaderId).orElseThrow().restartBlocker())
+                .satisfiesAnyOf(
+                        blocker -> assertThat(blocker).isNull(),
+                        blocker -> assertThat(blocker).contains("server " + damagedId + ", which is slow"));
+        cluster.getServerIds().forEach(id -> cluster.getNetwork().setLinkDelay(id, damagedId, Duration.ZERO));
+        cluster.waitUntil(
+                "the end of every blocker",
+                Duration.ofSeconds(30),
+                () -> cluster.findStatus(leaderId).orElseThrow().restartBlocker() == null);
     }
 
     /** The second server is down meanwhile, so that the first has an archive and spill files. */
