@@ -65,6 +65,8 @@ rewritten `ConsoleBrowserTest` with its predecessor, and did not run the history
 | The history checker, 422 | A new status | Only a search may have it. The oracle verifies that verdict only for a search with a known version. |
 | `RemovalClient` | Waits 40 s longer in each round | Fewer removals in long runs, for the checker's own memory. The first round is unchanged. |
 | `WriteBatchBuilderTest` | Deleted | Its case is in `ResolutionTest`. |
+| `ContradictoryLogTest.stopsShardAndKeepsItsFiles` | The leader's checkpoint may be replaced in the first 2 s | The test was wrong: on 1e7aa43b the leader fetches a follower's checkpoint at the same index, as `rebuildFromPeers` should. **Looser; tightened:** it also accepted the leader's own files in a new directory. Now only a follower's may replace them. It detects a planted deletion of the checkpoint, and a planted replay of the rejected entry. A mismatch that counts as file damage passes; the original asserted nothing more about the followers or the status. |
+| `DamageTest.blocksRestartWhilePeerIsDamaged` | After the repair, the delayed server may block a restart as slow. No blocker may remain 30 s after the delay ends. | The test was wrong: on 1e7aa43b its own delay of 150 ms makes that zone slow, which is a documented blocker. As strict, because a missing majority takes precedence over slowness in the status. It detects two planted defects: a damaged peer that counts as intact, and a repaired one that never does. |
 
 ## From 0.4.0 to 0.5.0
 

@@ -36,13 +36,16 @@ class ContradictoryLogTest {
 
         // The leader meets the contradiction first, and may copy the checkpoint of a follower that has not met it yet.
         List<List<String>> stoppedPaths = listCheckpointPaths(script);
-        assertThat(removeSuffixes(stoppedPaths.get(leaderId)))
-                .isIn(checkpointPaths.stream()
-                        .map(ContradictoryLogTest::removeSuffixes)
-                        .toList());
-        script.getReplicaIds(0).stream()
-                .filter(id -> id != leaderId)
-                .forEach(id -> assertThat(stoppedPaths.get(id)).isEqualTo(checkpointPaths.get(id)));
+        List<Integer> followerIds =
+                script.getReplicaIds(0).stream().filter(id -> id != leaderId).toList();
+        followerIds.forEach(id -> assertThat(stoppedPaths.get(id)).isEqualTo(checkpointPaths.get(id)));
+        List<List<String>> followerPaths = followerIds.stream()
+                .map(id -> removeSuffixes(checkpointPaths.get(id)))
+                .toList();
+        assertThat(stoppedPaths.get(leaderId))
+                .satisfiesAnyOf(
+                        paths -> assertThat(paths).isEqualTo(checkpointPaths.get(leaderId)),
+                        paths -> assertThat(removeSuffixes(List.copyOf(paths))).isIn(followerPaths));
 
         for (int step = 0; step < 100; step++) {
             script.runFor(Duration.ofMillis(50));
