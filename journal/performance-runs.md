@@ -243,3 +243,43 @@ These runs do not show whether the stalls start in the servers, the generator or
 - Steps of 4 to 15 s are too short for a stable p99, and the listing's p99 rests on 160 to 300 requests in the six-server steps.
 - The longest run took 3 minutes, not the 20 of the target.
 - Each profile and each failover case ran once.
+
+## Release 0.4.0 against 0.3.0
+
+Latencies are p50 / p99 in ms. No answer was wrong, and no request failed. **The latency and CPU targets are missed.**
+
+| Measure | Write-then-check | Fresh read | Server CPU for each payment | Target for the p99 |
+| --- | --- | --- | --- | --- |
+| Java client | 4.3 / 12 | 0.93 / 4.5 | 119 µs | 5 and 2 |
+| 0.3.0 over HTTP, in turn with it | 4.2 / 15 | 0.80 / 5.6 | 119 µs | |
+| HTTP | 4.9 / 11 | 1.0 / 4.3 | 122 µs | 10 and 2 |
+| 0.3.0 over HTTP | 3.9 / 8.1 | 0.73 / 2.9 | 121 µs | |
+| Java client, 90 s on a loaded host | 6.3 / 62 | 1.5 / 15 | 93 µs | 5 and 2 |
+| 0.3.0 over HTTP, 90 s on that host | 5.5 / 39 | 1.0 / 17 | 116 µs | |
+| HTTP, `hot-key` | 4.2 / 11 | 0.81 / 4.6 | 127 µs | 10 and 2 |
+| 0.3.0, `hot-key` | 4.0 / 8.8 | 0.71 / 3.4 | 122 µs | |
+| HTTP, `chains` | 26 / 51 | 6.0 / 21 | 127 µs | 10 and 2 |
+| 0.3.0, `chains` | 8.5 / 25 | 1.9 / 8.3 | 122 µs | |
+
+The first two rows are medians of three runs of 10 s on a quiet host. Their write p99s range from 11 to 12 ms and from 8.7 to 21,
+so they show no difference. Each 90 s row is one run, in which the host withheld 94 s (0.3.0) and 149 s of CPU time. The other rows are medians of three steps
+of 3 s in one cluster, on a quiet host. **`chains` is slower than in 0.3.0**, and keeps the event loops saturated.
+
+On 8 cores, one run of [`bin/compare-peers`](../docs/internals/benchmarking.md#comparison-with-other-stores) at commit bbf1d38 reached 303,000
+edges/s within its latency limits, and 1,027,000 in a closed loop. The other stores were last measured beside 0.3.0 (400,000 to
+500,000): PostgreSQL reached 120,000 and Redis 100,000 to 160,000. The target of six times the best of them is missed.
+
+### Method
+
+- **Settings:** the defaults, with three replicas and `fdatasync`.
+- **Load:** 300,000 edges/s in payments of 1 to 4 edges, and 40,000 queries/s. Unless stated, 12% of the edges join two
+  components and 50% are repeats. Latency counts from the scheduled send time.
+- **Machine:** 32 AMD EPYC vCPUs, 125 GiB, one ext4 virtual disk and loopback. With six servers on that disk, a log write with
+  its `fdatasync` takes 0.35 ms at p50. A round trip between lightly loaded servers takes 0.08 ms.
+- **Command:** `bin/benchmark --server-cpus 8-31 --client-cpus 0-7 --preload 4000000 --rate 300000,300000,300000 --warmup 12
+  --duration 3 --connections 8192`. For HTTP add `--protocol http --threads 7`, and for 0.3.0 (8ea73b0) also `--server-checkout DIR`.
+  The shapes add `--profile` and preload 2,000,000 edges; `chains` needs `--reserved-pairs 2000000`. The graph fits in the caches.
+- **Builds:** the first row is of commit a6e71c7, with `--rate 300000 --duration 10`. The other rows of this release are of 376c8ec, which polls
+  less and stitches more on the event loop. Its HTTP row has an earlier edge store, and the row after that ran on another machine of the same type.
+- **Comparisons:** run both builds alternately, at least three times each, [under one generator](../docs/internals/benchmarking.md#protocols).
+  The baseline is commit d1c01f9.
