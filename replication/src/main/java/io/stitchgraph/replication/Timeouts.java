@@ -20,6 +20,9 @@ public record Timeouts(long batchNanos) {
     /** The shorter limit for a group that has just been unavailable, so that its requests do not fill the gateway. */
     public static final long STILL_UNAVAILABLE_NANOS = MILLISECONDS.toNanos(200);
 
+    /** Fewer servers get a core within the default timeouts, even on one host. */
+    private static final int MIN_CONTENDED_SERVER_COUNT = 25;
+
     private static final long NANOS_PER_NEIGHBOR = MILLISECONDS.toNanos(4);
     private static final long NANOS_PER_SERVER = MICROSECONDS.toNanos(100);
     /** Keeps a failover below 1 s, and leaves time for an attempt at each replica before a refusal at 2 s. */
@@ -27,8 +30,11 @@ public record Timeouts(long batchNanos) {
 
     private static final int EXTRA_TIMEOUT_FACTOR = 8;
 
-    /** Returns {@link #DEFAULT} for one server on each host. */
+    /** Returns {@link #DEFAULT} for one server on each host, and for a small cluster. */
     public static Timeouts estimateForCluster(int serverCount, int hostCount) {
+        if (serverCount < MIN_CONTENDED_SERVER_COUNT) {
+            return DEFAULT;
+        }
         long sharingNanos = NANOS_PER_NEIGHBOR * (serverCount - hostCount) / hostCount;
         return new Timeouts(Math.min(Math.min(sharingNanos, serverCount * NANOS_PER_SERVER), MAX_BATCH_NANOS));
     }

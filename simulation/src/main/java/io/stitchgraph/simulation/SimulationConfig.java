@@ -46,7 +46,7 @@ record SimulationConfig(
                 drawLogUniform(random, 8, 256),
                 drawLogUniform(random, 4, 16),
                 drawLogUniform(random, 2 << 10, 64 << 10),
-                drawChance(random, 0.3) ? random.nextInt(3, 7) : 25,
+                drawChance(random, 0.3) ? random.nextInt(3, 7) : 35,
                 isLarge ? 35 : 0);
         double faultProbability = drawChance(random, 0.03) ? 0 : random.nextDouble(0.1, 0.8);
         return new SimulationConfig(

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 final class RelayTrafficTest {
     @Test
     void rootFrameRateLevelsOffAsQueriesIncrease() {
-        var meter = new TrafficMeter(36);
+        var meter = new TrafficMeter(36, 25);
         TrafficMeter.Traffic low = meter.measureTraffic(0, 10_000, Duration.ofMillis(100));
         TrafficMeter.Traffic high = meter.measureTraffic(0, 40_000, Duration.ofMillis(100));
 

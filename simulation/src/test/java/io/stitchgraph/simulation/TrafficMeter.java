@@ -64,8 +64,12 @@ public final class TrafficMeter {
     /** Rates other than messageRate are frames per second, and those of one server count both directions. */
     record Traffic(double totalRate, double meanRate, long rootLeaderRate, long firstRelayRate, long messageRate) {}
 
-    /** Starts the cluster and preloads it. */
     TrafficMeter(int serverCount) {
+        this(serverCount, ClusterSettings.DEFAULT_RELAY_THRESHOLD);
+    }
+
+    /** Starts the cluster and preloads it. */
+    TrafficMeter(int serverCount, int relayThreshold) {
         this.serverCount = serverCount;
         gatewayIds = IntStream.range(0, serverCount).boxed().toList();
         var servers = GraphCluster.createAddresses(serverCount);
@@ -79,7 +83,7 @@ public final class TrafficMeter {
                         defaults.windowEntryCount(),
                         HEAVY_THRESHOLD,
                         256 << 10,
-                        defaults.relayThreshold(),
+                        relayThreshold,
                         defaults.dedicatedThreshold()));
         cluster.getNetwork()
                 .setConditions(

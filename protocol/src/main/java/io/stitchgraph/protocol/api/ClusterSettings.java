@@ -23,11 +23,19 @@ public record ClusterSettings(
         int checkpointBytes,
         int relayThreshold,
         int dedicatedThreshold) {
+    public static final int DEFAULT_RELAY_THRESHOLD = 49;
     public static final int DEFAULT_DEDICATED_THRESHOLD = 100;
 
     public static ClusterSettings createDefault(long hashSeed, int shardCount, List<ServerAddress> foundingServers) {
         return new ClusterSettings(
-                hashSeed, shardCount, foundingServers, 1 << 20, 65_536, 32 << 20, 25, DEFAULT_DEDICATED_THRESHOLD);
+                hashSeed,
+                shardCount,
+                foundingServers,
+                1 << 20,
+                65_536,
+                32 << 20,
+                DEFAULT_RELAY_THRESHOLD,
+                DEFAULT_DEDICATED_THRESHOLD);
     }
 
     public SummaryRotation createSummaryRotation() {

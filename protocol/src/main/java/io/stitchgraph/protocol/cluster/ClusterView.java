@@ -303,9 +303,7 @@ public final class ClusterView implements Cloneable {
                 .map(ServerAddress::parsePeerHost)
                 .distinct()
                 .count();
-        timeouts = hasRelays()
-                ? Timeouts.estimateForCluster(placement.servers().size(), (int) hostCount)
-                : Timeouts.DEFAULT;
+        timeouts = Timeouts.estimateForCluster(placement.servers().size(), (int) hostCount);
     }
 
     private void updateRoutes() {
@@ -357,7 +355,7 @@ public final class ClusterView implements Cloneable {
         return nearestHosts[shardId];
     }
 
-    /** Returns {@link Timeouts#DEFAULT} unless the cluster has relays and its servers share hosts. */
+    /** Returns {@link Timeouts#DEFAULT} unless many servers share hosts. */
     public Timeouts getTimeouts() {
         return timeouts;
     }

@@ -9,6 +9,8 @@ import io.stitchgraph.protocol.placement.PlacementPlanner;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterViewTest {
     /** The zones are in no regular order, so the rank of a server in its shard says nothing about its zone. */
@@ -21,6 +23,28 @@ class ClusterViewTest {
                 .toList();
         var settings = ClusterSettings.createDefault(1, servers.size(), servers);
         return new ClusterView(serverId, settings, PlacementPlanner.createFoundingPlacement(settings));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "24, 1, false, false",
+        "25, 1, false, true",
+        "48, 48, false, false",
+        "49, 49, true, false",
+        "49, 1, true, true"
+    })
+    void choosesRelaysByServerCountAndTimeoutsBySharedHosts(
+            int serverCount, int hostCount, boolean expectsRelays, boolean expectsLongerTimeouts) {
+        List<ServerAddress> servers = IntStream.range(0, serverCount)
+                .mapToObj(id -> new ServerAddress(
+                        id, "host" + id % hostCount + ":" + (id + 1), "http://host" + id, "machine" + id, "zone"))
+                .toList();
+        var settings = ClusterSettings.createDefault(1, serverCount, servers);
+
+        var view = new ClusterView(0, settings, PlacementPlanner.createFoundingPlacement(settings));
+
+        assertThat(view.hasRelays()).isEqualTo(expectsRelays);
+        assertThat(view.getTimeouts().batchNanos() > 0).isEqualTo(expectsLongerTimeouts);
     }
 
     @Test
