@@ -18,6 +18,7 @@
   <modules>
     <module>platform</module>
     <module>testkit</module>
+    <module>keys</module>
     <module>core</module>
     <module>storage</module>
     <module>replication</module>
@@ -30,6 +31,7 @@
     <module>client</module>
     <module>example</module>
     <module>workload</module>
+    <module>mapping</module>
     <module>importer</module>
     <module>cli</module>
     <module>tools</module>
@@ -130,6 +132,16 @@
       <dependency>
         <groupId>io.stitchgraph</groupId>
         <artifactId>stitchgraph-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.stitchgraph</groupId>
+        <artifactId>stitchgraph-keys</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.stitchgraph</groupId>
+        <artifactId>stitchgraph-mapping</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

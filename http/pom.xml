@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-keys</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stitchgraph</groupId>
       <artifactId>stitchgraph-protocol</artifactId>
     </dependency>
     <dependency>

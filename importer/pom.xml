@@ -19,6 +19,10 @@
       <artifactId>stitchgraph-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-mapping</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-csv</artifactId>
     </dependency>

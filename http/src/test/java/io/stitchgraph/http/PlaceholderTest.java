@@ -2,7 +2,7 @@ package io.stitchgraph.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.core.key.KeyValidator;
+import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.ReadMode;
 import java.io.IOException;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.stitchgraph.http.call;
 
 import io.stitchgraph.core.Edge;
-import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
+import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.CheckResult;

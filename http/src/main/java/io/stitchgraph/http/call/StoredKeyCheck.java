@@ -1,7 +1,7 @@
 package io.stitchgraph.http.call;
 
-import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.request.ApiException;
+import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;

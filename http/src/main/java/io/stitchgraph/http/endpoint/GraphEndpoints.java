@@ -2,7 +2,6 @@ package io.stitchgraph.http.endpoint;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.VersionedEdge;
-import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.call.GraphCalls;
 import io.stitchgraph.http.call.Read;
 import io.stitchgraph.http.request.ApiException;
@@ -10,6 +9,7 @@ import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.SearchRequests;
 import io.stitchgraph.http.transport.Exchange;
+import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;

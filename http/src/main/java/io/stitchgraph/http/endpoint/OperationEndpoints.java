@@ -1,7 +1,6 @@
 package io.stitchgraph.http.endpoint;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
@@ -10,6 +9,7 @@ import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.RemovalRequests;
 import io.stitchgraph.http.request.Route;
 import io.stitchgraph.http.transport.Exchange;
+import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.ReadMode;

@@ -3,11 +3,11 @@ package io.stitchgraph.http.endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.JsonReader;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.transport.Exchange;
+import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.BanStates;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.RestoreStatus;

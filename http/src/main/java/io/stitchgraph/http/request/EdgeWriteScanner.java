@@ -3,7 +3,7 @@ package io.stitchgraph.http.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.EdgeList;
-import io.stitchgraph.core.key.KeyValidator;
+import io.stitchgraph.keys.KeyValidator;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -3,7 +3,7 @@ package io.stitchgraph.http.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.Edge;
-import io.stitchgraph.core.key.KeyValidator;
+import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.NearestBanQuery;
 import java.io.IOException;
 import java.util.ArrayList;

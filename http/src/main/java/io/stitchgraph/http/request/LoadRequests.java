@@ -3,7 +3,7 @@ package io.stitchgraph.http.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.Partitioner;
-import io.stitchgraph.core.key.KeyValidator;
+import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.operation.LoadBatch;

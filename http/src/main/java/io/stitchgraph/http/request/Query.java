@@ -2,7 +2,7 @@ package io.stitchgraph.http.request;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.stitchgraph.core.key.KeyValidator;
+import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.ReadMode;
 import java.util.Arrays;
 import java.util.HexFormat;

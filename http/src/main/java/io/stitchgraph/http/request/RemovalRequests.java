@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.block.BlockHash;
-import io.stitchgraph.core.key.KeyValidator;
+import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.block.BlockGroup;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
-import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.http.HttpServer;
+import io.stitchgraph.keys.KeyValidator;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

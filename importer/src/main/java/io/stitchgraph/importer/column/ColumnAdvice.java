@@ -1,6 +1,7 @@
 package io.stitchgraph.importer.column;
 
-import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
+import io.stitchgraph.mapping.BooleanCells;
+import io.stitchgraph.mapping.KeyColumn;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -30,7 +31,7 @@ final class ColumnAdvice {
                         index,
                         cell -> FieldShapes.isDateOrFraction(cell)
                                 || (ColumnNames.isBareKind(table.getName(index))
-                                        && (FieldShapes.isWord(cell) || FieldShapes.parseBoolean(cell) != null))))
+                                        && (FieldShapes.isWord(cell) || BooleanCells.parseBoolean(cell) != null))))
                 .sorted(Comparator.comparing(
                         index -> !OWNER_KINDS.contains(ColumnNames.findKind(table.getName(index)))))
                 .toList();

@@ -1,9 +1,9 @@
 package io.stitchgraph.importer.column;
 
+import io.stitchgraph.mapping.KeyColumn;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The meaning of a table's columns. All indexes are zero-based.
@@ -13,19 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ColumnMapping(List<KeyColumn> keys, int valueIndex) {
     public static final int NONE = -1;
-
-    /**
-     * A column of keys.
-     *
-     * @param prefix null if no option gives one
-     * @param edgeType the type of the edges that end at this column, or null for the row's type
-     */
-    public record KeyColumn(
-            int index, @Nullable String prefix, @Nullable String edgeType) {
-        public String createKey(String cell) {
-            return prefix == null ? cell : prefix.concat(cell);
-        }
-    }
 
     public boolean isBanList() {
         return keys.size() == 1;

@@ -1,5 +1,6 @@
 package io.stitchgraph.importer.column;
 
+import io.stitchgraph.mapping.ColumnWords;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -61,8 +62,6 @@ public final class ColumnNames {
             .map(Pattern::pattern)
             .collect(Collectors.joining("|")));
     /** A header may start with the marker of a comment. */
-    private static final String WORD_SEPARATORS = " \t\n_-#%";
-
     private static final int MAX_NAME_LENGTH = 48;
 
     private ColumnNames() {}
@@ -73,12 +72,7 @@ public final class ColumnNames {
 
     /** Returns true if the names differ at most in letter case and word separators, as "Card ID" and "card_id" do. */
     public static boolean hasSameWords(String field, String name) {
-        return joinWords(field).equals(joinWords(name));
-    }
-
-    /** Returns field in lower case and without word separators. */
-    public static String joinWords(String field) {
-        return StringUtils.replaceChars(field, WORD_SEPARATORS, "").toLowerCase(Locale.ROOT);
+        return ColumnWords.joinWords(field).equals(ColumnWords.joinWords(name));
     }
 
     static boolean isSourceName(String field) {
@@ -146,12 +140,12 @@ public final class ColumnNames {
         return field.equalsIgnoreCase(findKind(field));
     }
 
-    /** words is a result of {@link #joinWords}. */
+    /** words is a result of {@link ColumnWords#joinWords}. */
     public static boolean isCommonName(String words) {
         return SIMPLE_NAMES.contains(words) || isCompoundName(words);
     }
 
-    /** words is a result of {@link #joinWords}. */
+    /** words is a result of {@link ColumnWords#joinWords}. */
     public static boolean isCompoundName(String words) {
         return COMPOUND_NAMES.contains(words);
     }

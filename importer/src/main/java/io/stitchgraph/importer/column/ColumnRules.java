@@ -1,7 +1,8 @@
 package io.stitchgraph.importer.column;
 
-import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.mapping.BooleanCells;
+import io.stitchgraph.mapping.KeyColumn;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +20,7 @@ public final class ColumnRules {
     private static final int MAX_WORDS_AMONG_STATES = 2;
 
     private enum Property {
-        BOOLEAN(cell -> FieldShapes.parseBoolean(cell) != null),
+        BOOLEAN(cell -> BooleanCells.parseBoolean(cell) != null),
         ONE_CHARACTER(cell -> cell.length() == 1),
         INTEGER(FieldShapes::isInteger),
         UNIX_TIME(FieldShapes::isUnixTime),
@@ -79,7 +80,7 @@ public final class ColumnRules {
         }
         for (String segment : StringUtils.split(path, '/')) {
             String value = StringUtils.substringAfter(segment, '=');
-            if (Boolean.FALSE.equals(FieldShapes.parseBanState(value))
+            if (Boolean.FALSE.equals(BooleanCells.parseBanState(value))
                     && (value.length() > 3 || ColumnNames.isBannedName(StringUtils.substringBefore(segment, '=')))) {
                 throw table.createError("the directory " + segment + " may say that its nodes are not banned; pass only"
                         + " the directories of banned nodes, or --banned-column '' to ban these too");
@@ -127,7 +128,7 @@ public final class ColumnRules {
     }
 
     private static void countValue(Column column, String cell) {
-        Boolean state = FieldShapes.parseBanState(cell);
+        Boolean state = BooleanCells.parseBanState(cell);
         column.hasUnban |= Boolean.FALSE.equals(state) && cell.regionMatches(true, 0, "unb", 0, 3);
         column.valueCount++;
         column.trueCount += Boolean.TRUE.equals(state) ? 1 : 0;

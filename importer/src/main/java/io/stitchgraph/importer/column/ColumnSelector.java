@@ -2,8 +2,9 @@ package io.stitchgraph.importer.column;
 
 import static io.stitchgraph.importer.column.ColumnMapping.NONE;
 
-import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.mapping.KeyColumn;
+import io.stitchgraph.mapping.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -100,7 +101,7 @@ public final class ColumnSelector {
         List<KeyColumn> keys = new ArrayList<>();
         keys.add(new KeyColumn(
                 findColumn("--source-column", options.sourceColumn, _ -> false), options.sourcePrefix, null));
-        for (InputOptions.Link link : options.links) {
+        for (Link link : options.links) {
             keys.add(new KeyColumn(findColumn("--link", link.column(), _ -> false), link.prefix(), link.type()));
         }
         return keys;

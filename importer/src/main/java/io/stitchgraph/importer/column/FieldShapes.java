@@ -3,12 +3,10 @@ package io.stitchgraph.importer.column;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Classifies one cell by its text. The methods that run for each row use no regular expression. */
 public final class FieldShapes {
     private static final int MIN_DIGITS_IN_ID = 4;
-    private static final int MAX_BOOLEAN_LENGTH = 5;
     private static final Set<String> DATA_TYPES = Set.of(
             "string int long float double boolean date datetime label type ignore id start_id end_id".split(" ", -1));
     private static final int MAX_DATA_TYPE_LENGTH =
@@ -18,26 +16,6 @@ public final class FieldShapes {
     private static final Pattern SPACED_TYPE = Pattern.compile("(?i)[^:]*(addr|street|name|phone|iban)[^:]*:");
 
     private FieldShapes() {}
-
-    /** Returns null if cell is not a boolean as a database or a spreadsheet writes it. */
-    public static @Nullable Boolean parseBoolean(String cell) {
-        return switch (cell.length() > MAX_BOOLEAN_LENGTH ? "" : cell.toLowerCase(Locale.ROOT)) {
-            case "true", "t", "yes", "y", "1" -> true;
-            case "false", "f", "no", "n", "0" -> false;
-            default -> null;
-        };
-    }
-
-    /** Also reads the booleans of translated spreadsheets, the flags of a data frame with gaps, and a ban's verbs. */
-    public static @Nullable Boolean parseBanState(String cell) {
-        return switch (cell.toLowerCase(Locale.ROOT)) {
-            case "wahr", "vrai", "verdadero", "verdadeiro", "vero", "waar", "ja", "oui", "1.0" -> true;
-            case "falsch", "faux", "falso", "onwaar", "nein", "non", "0.0" -> false;
-            case "ban", "banned", "block", "blocked" -> true;
-            case "unban", "unbanned", "unblock", "unblocked" -> false;
-            default -> parseBoolean(cell);
-        };
-    }
 
     public static boolean isDigit(char character) {
         return character >= '0' && character <= '9';

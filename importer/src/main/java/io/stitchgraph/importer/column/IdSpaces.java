@@ -1,7 +1,8 @@
 package io.stitchgraph.importer.column;
 
-import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.mapping.ColumnWords;
+import io.stitchgraph.mapping.KeyColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -149,7 +150,7 @@ public final class IdSpaces {
         private void checkQualifiers(Row row) throws InputException {
             for (int index : qualifiers) {
                 String kind = row.getField(index);
-                String scope = hasPrefix ? ColumnNames.joinWords(table.getName(index)) : "";
+                String scope = hasPrefix ? ColumnWords.joinWords(table.getName(index)) : "";
                 if (!options.isMissing(kind) && !kind.equals(kindsByQualifier.computeIfAbsent(scope, _ -> kind))) {
                     throw new InputException(
                             row.lineNumber(),

@@ -1,6 +1,8 @@
 package io.stitchgraph.importer.column;
 
-import io.stitchgraph.core.key.KeyValidator;
+import io.stitchgraph.keys.KeyValidator;
+import io.stitchgraph.mapping.KeyColumn;
+import io.stitchgraph.mapping.Link;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,18 +23,10 @@ public final class InputOptions {
         JSONL
     }
 
-    /** The value of --link. */
-    record Link(
-            String column,
-            @Nullable String prefix,
-            @Nullable String type) {}
-
-    /** Parses COLUMN[,PREFIX[,TYPE]]. */
     static final class LinkConverter implements ITypeConverter<Link> {
         @Override
         public Link convert(String value) {
-            String[] parts = value.split(",", 3);
-            return new Link(parts[0], parts.length > 1 ? parts[1] : null, parts.length > 2 ? parts[2] : null);
+            return Link.parse(value);
         }
     }
 
@@ -234,7 +228,7 @@ public final class InputOptions {
 
     /** Returns true if the id of key is blank or a missing-value marker. */
     public boolean isMissing(String key) {
-        return getValidator().isPlaceholderId(key.substring(key.indexOf(':') + 1));
+        return getValidator().hasPlaceholderId(key);
     }
 
     public boolean isPrefix(String text) {
@@ -305,8 +299,8 @@ public final class InputOptions {
             }
         }
         return getPrefixes()
-                .filter(prefix -> !prefix.isEmpty() && prefix.indexOf(':') != prefix.length() - 1)
-                .map(prefix -> "the prefix '" + prefix + "' must end with its only colon, as 'account:' does")
+                .map(KeyColumn::findPrefixError)
+                .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
     }

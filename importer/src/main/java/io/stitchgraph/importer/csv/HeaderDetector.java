@@ -5,6 +5,7 @@ import io.stitchgraph.importer.column.FieldShapes;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.column.Row;
 import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.mapping.BooleanCells;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -127,7 +128,7 @@ final class HeaderDetector {
                         .anyMatch(index -> (isNodeColumn.test(index) && ColumnNames.canNameNodes(fields.get(index)))
                                 || (ColumnNames.isBannedName(fields.get(index))
                                         && getCellsBelow(row, index)
-                                                .anyMatch(cell -> FieldShapes.parseBoolean(cell) != null)));
+                                                .anyMatch(cell -> BooleanCells.parseBoolean(cell) != null)));
     }
 
     /** Decides about a first row that has no known names. */

@@ -1,7 +1,6 @@
 package io.stitchgraph.importer.csv;
 
 import io.stitchgraph.importer.column.ColumnMapping;
-import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.column.ColumnNames;
 import io.stitchgraph.importer.column.FieldShapes;
 import io.stitchgraph.importer.column.InputOptions;
@@ -9,6 +8,8 @@ import io.stitchgraph.importer.column.Row;
 import io.stitchgraph.importer.column.TableSample;
 import io.stitchgraph.importer.csv.RowReader.TextRow;
 import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.mapping.ColumnWords;
+import io.stitchgraph.mapping.KeyColumn;
 import java.util.List;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class LaterHeaders {
     private final ColumnMapping mapping;
     private final InputOptions options;
 
-    /** The result of {@link ColumnNames#joinWords} for each name of the header. */
+    /** The result of {@link ColumnWords#joinWords} for each name of the header. */
     private final List<String> names;
 
     private long idRowCount;
@@ -86,7 +87,7 @@ final class LaterHeaders {
     }
 
     private static List<String> joinWords(List<String> cells) {
-        return cells.stream().map(ColumnNames::joinWords).toList();
+        return cells.stream().map(ColumnWords::joinWords).toList();
     }
 
     private static InputException createError(Row row, String advice) {
@@ -129,7 +130,7 @@ final class LaterHeaders {
         int idLength = cell.length() - name.length();
         if (name.isEmpty() || idLength < 1 || !cell.endsWith(name)) {
             String rest = StringUtils.stripStart(cell, "0123456789");
-            return rest.length() < cell.length() && ColumnNames.isCompoundName(ColumnNames.joinWords(rest));
+            return rest.length() < cell.length() && ColumnNames.isCompoundName(ColumnWords.joinWords(rest));
         }
         String id = cell.substring(0, idLength);
         return FieldShapes.isInteger(id)

@@ -1,9 +1,9 @@
 package io.stitchgraph.importer.csv;
 
-import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.column.Row;
 import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.keys.KeyValidator;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayDeque;

@@ -1,13 +1,14 @@
 package io.stitchgraph.importer.csv;
 
 import io.stitchgraph.importer.column.ColumnMapping;
-import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.column.FieldShapes;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.column.Row;
 import io.stitchgraph.importer.column.TableSample;
 import io.stitchgraph.importer.csv.RowReader.TextRow;
 import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.mapping.BooleanCells;
+import io.stitchgraph.mapping.KeyColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -167,7 +168,7 @@ final class TextRowRules {
         }
         String id = first.substring(first.indexOf(':') + 1);
         return isList
-                && ((rest.length() > 1 && FieldShapes.parseBoolean(rest) != null)
+                && ((rest.length() > 1 && BooleanCells.parseBoolean(rest) != null)
                         || rest.startsWith("# ")
                         || ((FieldShapes.isInteger(id) || id.contains("@"))
                                 && !FieldShapes.isInteger(rest.replace(" ", ""))

@@ -2,7 +2,6 @@ package io.stitchgraph.importer.csv;
 
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.importer.column.ColumnMapping;
-import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.column.FieldShapes;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.column.Row;
@@ -12,6 +11,7 @@ import io.stitchgraph.importer.file.InputException;
 import io.stitchgraph.importer.format.InputText;
 import io.stitchgraph.importer.record.RowMapper;
 import io.stitchgraph.importer.record.Table;
+import io.stitchgraph.mapping.KeyColumn;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;

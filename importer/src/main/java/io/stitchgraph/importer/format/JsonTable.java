@@ -11,6 +11,7 @@ import io.stitchgraph.importer.column.TableSample;
 import io.stitchgraph.importer.file.InputException;
 import io.stitchgraph.importer.record.RowMapper;
 import io.stitchgraph.importer.record.Table;
+import io.stitchgraph.mapping.KeyColumn;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -180,7 +181,7 @@ public final class JsonTable implements Table {
                     row.lineNumber(), "the line has a ban state, but the first lines have none; add it to every line");
         }
         int absentCount = 0;
-        for (ColumnMapping.KeyColumn key : mapping.keys()) {
+        for (KeyColumn key : mapping.keys()) {
             String name = names.get(key.index());
             if (!row.getField(key.index()).isEmpty() || fieldNames.stream().anyMatch(name::equalsIgnoreCase)) {
                 continue;

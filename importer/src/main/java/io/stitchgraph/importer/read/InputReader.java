@@ -1,7 +1,6 @@
 package io.stitchgraph.importer.read;
 
 import io.stitchgraph.importer.column.ColumnMapping;
-import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.column.ColumnNames;
 import io.stitchgraph.importer.column.ColumnRules;
 import io.stitchgraph.importer.column.ColumnSelector;
@@ -25,6 +24,7 @@ import io.stitchgraph.importer.format.ParquetTable;
 import io.stitchgraph.importer.record.RecordSink;
 import io.stitchgraph.importer.record.RowMapper;
 import io.stitchgraph.importer.record.Table;
+import io.stitchgraph.mapping.KeyColumn;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;

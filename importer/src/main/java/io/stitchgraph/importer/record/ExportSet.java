@@ -2,7 +2,7 @@ package io.stitchgraph.importer.record;
 
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ExportOrigin;
-import io.stitchgraph.core.key.KeyValidator;
+import io.stitchgraph.keys.KeyValidator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -4,10 +4,11 @@ import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.core.block.BlockHash;
-import io.stitchgraph.core.key.KeyValidator;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.file.InputException;
 import io.stitchgraph.importer.file.InputFailure;
+import io.stitchgraph.keys.KeyValidator;
+import io.stitchgraph.mapping.KeySpelling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -145,7 +146,11 @@ public final class RecordSink {
     }
 
     private boolean isValidKey(String key) {
-        return validator.findKeyError(key) == null && KeySpelling.findError(key, options) == null;
+        return validator.findKeyError(key) == null && findDefect(key) == null;
+    }
+
+    private KeySpelling.@Nullable Defect findDefect(String key) {
+        return options.hasVerbatimKeys ? null : KeySpelling.findDefect(key, options::isPrefix);
     }
 
     public void acceptBanChange(long lineNumber, BanChange change) throws IOException {
@@ -243,11 +248,14 @@ public final class RecordSink {
 
     /** The keys of an export are stored ones, whatever their spelling. */
     private boolean checkSpelling(long lineNumber, String key) throws InputException {
-        String error = exports.isInsideFile() ? null : KeySpelling.findError(key, options);
-        if (error != null) {
-            rejectRow(lineNumber, error + ", or pass --verbatim-keys if '" + key + "' is the real key");
+        KeySpelling.Defect defect = exports.isInsideFile() ? null : findDefect(key);
+        if (defect != null) {
+            rejectRow(
+                    lineNumber,
+                    defect.reason() + "; " + defect.remedy() + ", or pass --verbatim-keys if '" + key
+                            + "' is the real key");
         }
-        return error == null;
+        return defect == null;
     }
 
     /** Most rows have the type of the row before. */

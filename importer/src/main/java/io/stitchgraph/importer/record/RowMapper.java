@@ -3,7 +3,6 @@ package io.stitchgraph.importer.record;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.importer.column.ColumnMapping;
-import io.stitchgraph.importer.column.ColumnMapping.KeyColumn;
 import io.stitchgraph.importer.column.ColumnRules;
 import io.stitchgraph.importer.column.FieldShapes;
 import io.stitchgraph.importer.column.IdSpaces;
@@ -11,6 +10,9 @@ import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.column.Row;
 import io.stitchgraph.importer.column.TableSample;
 import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.mapping.BooleanCells;
+import io.stitchgraph.mapping.KeyColumn;
+import io.stitchgraph.mapping.RowLinker;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -80,28 +82,30 @@ public final class RowMapper {
         sink.rejectRow(row.lineNumber(), reason);
     }
 
-    /** Links the first cell that is present to the later ones, so a row without its source stays connected. */
     private void acceptPresentCells(Row row) throws IOException {
-        String source = null;
-        for (KeyColumn column : keys) {
-            String key = getKey(row, column);
-            if (options.isMissing(key)) {
+        RowLinker.linkCells(keys, row::getField, options.getValidator(), new RowLinker.Listener<IOException>() {
+            @Override
+            public void handleMissingCell() {
                 sink.countMissingCell();
-            } else if (sink.checkKey(row.lineNumber(), "column " + (column.index() + 1), key)) {
-                if (source == null) {
-                    source = key;
-                } else {
-                    sink.acceptCheckedKeys(row.lineNumber(), source, key, getType(row, column));
-                }
             }
-        }
+
+            @Override
+            public boolean checkKey(KeyColumn column, String key) throws IOException {
+                return sink.checkKey(row.lineNumber(), "column " + (column.index() + 1), key);
+            }
+
+            @Override
+            public void acceptEdge(String source, String target, KeyColumn targetColumn) throws IOException {
+                sink.acceptCheckedKeys(row.lineNumber(), source, target, getType(row, targetColumn));
+            }
+        });
     }
 
     private void acceptBanChange(Row row) throws IOException {
         String node = getKey(row, keys[0]);
         Boolean isBanned = mapping.valueIndex() == ColumnMapping.NONE
                 ? Boolean.TRUE
-                : FieldShapes.parseBanState(row.getField(mapping.valueIndex()));
+                : BooleanCells.parseBanState(row.getField(mapping.valueIndex()));
         if (options.skipsMissingCells() && options.isMissing(node)) {
             sink.countMissingCell();
         } else if (isBanned == null) {

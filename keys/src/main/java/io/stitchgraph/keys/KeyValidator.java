@@ -1,4 +1,4 @@
-package io.stitchgraph.core.key;
+package io.stitchgraph.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -48,6 +48,11 @@ public final class KeyValidator {
     /** Returns true if id, a key without its type, is blank or marks a missing value. */
     public boolean isPlaceholderId(String id) {
         return placeholders != null && placeholders.matchesId(id);
+    }
+
+    /** Returns true if the id of key, the part after its first colon, is blank or marks a missing value. */
+    public boolean hasPlaceholderId(String key) {
+        return isPlaceholderId(key.substring(key.indexOf(':') + 1));
     }
 
     /** Removes surrounding spaces of any script, and invisible characters such as a byte order mark. */
@@ -121,7 +126,7 @@ public final class KeyValidator {
         try {
             CharBuffer characters = UTF_8.newDecoder().decode(ByteBuffer.wrap(text));
             return encodeText(characters.array(), characters.arrayOffset(), characters.limit(), maxBytes);
-        } catch (CharacterCodingException _) {
+        } catch (CharacterCodingException e) {
             throw new InvalidTextException("is not valid UTF-8");
         }
     }

@@ -1,4 +1,4 @@
-package io.stitchgraph.core.key;
+package io.stitchgraph.keys;
 
 import java.util.Collection;
 import java.util.HashSet;

@@ -1,8 +1,7 @@
-package io.stitchgraph.importer.record;
+package io.stitchgraph.mapping;
 
-import io.stitchgraph.core.key.KeyValidator;
-import io.stitchgraph.importer.column.FieldShapes;
-import io.stitchgraph.importer.column.InputOptions;
+import io.stitchgraph.keys.KeyValidator;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * Finds keys that a cluster would accept, but that a spreadsheet, a program or an option has probably altered. Such a
  * key is another node than the one that checks name, and a rounded number is one node for many ids.
  */
-final class KeySpelling {
+public final class KeySpelling {
+    /** The reason applies to any input, and the remedy to a file that is imported. */
+    public record Defect(String reason, String remedy) {}
+
     /** 4.11111E+15, 216.0, and 1,001 with any separator of thousands. */
     private static final Pattern FORMATTED_NUMBER = Pattern.compile("-?([0-9]([.,][0-9]+[eE]\\+?|[eE]\\+)[0-9]+"
             + "|[0-9]+[.,]0+|[0-9]{1,3}([,.'\\u2019\\u00A0\\u2009\\u202F][0-9]{3})+([.,]0+)?)");
@@ -32,53 +34,61 @@ final class KeySpelling {
 
     private KeySpelling() {}
 
-    /** Returns why key, which is not blank, is refused, or null. --verbatim-keys accepts every spelling. */
-    static @Nullable String findError(String key, InputOptions options) {
-        if (options.hasVerbatimKeys) {
-            return null;
-        }
+    /** Returns the defect of key, which is not blank, or null. isPrefix accepts the configured prefixes. */
+    public static @Nullable Defect findDefect(String key, Predicate<String> isPrefix) {
         int idStart = key.indexOf(':') + 1;
         String id = key.substring(idStart);
         if (isFormattedNumber(id)) {
-            return "a key is a formatted number (like 4.1E+15, 216.0 or 1,001) and would not match the original id;"
-                    + " save its column as text or as integers";
+            return new Defect(
+                    "a key is a formatted number (like 4.1E+15, 216.0 or 1,001) and would not match the original id",
+                    "save its column as text or as integers");
         }
         if (id.equalsIgnoreCase("false") || id.equalsIgnoreCase("true")) {
-            return "a key is a boolean; leave the cell empty if the value is missing, pass --bans if it is a ban state";
+            return new Defect(
+                    "a key is a boolean",
+                    "leave the cell empty if the value is missing, pass --bans if it is a ban state");
         }
         if (id.length() >= MIN_FILLER_LENGTH
                 && "#-=".indexOf(id.charAt(0)) >= 0
                 && StringUtils.containsOnly(id, id.charAt(0))) {
-            return "a key is a ruler, or a spreadsheet's sign for a column that is too narrow; correct the line";
+            return new Defect(
+                    "a key is a ruler, or a spreadsheet's sign for a column that is too narrow", "correct the line");
         }
         if (id.equals("Loading...") || id.startsWith("Err:5")) {
-            return "a key is the text of a spreadsheet's formula that has no result; recalculate it or empty the cell";
+            return new Defect(
+                    "a key is the text of a spreadsheet's formula that has no result",
+                    "recalculate it or empty the cell");
         }
         if (isPadded(key) || isPadded(id)) {
-            return "a key or its id starts or ends with a space or an invisible character; remove it";
+            return new Defect("a key or its id starts or ends with a space or an invisible character", "remove it");
         }
         if (id.startsWith("\\") || id.endsWith("\\")) {
-            return "a key starts or ends with a backslash; pass --backslash-escapes if it escapes the next character";
+            return new Defect(
+                    "a key starts or ends with a backslash",
+                    "pass --backslash-escapes if it escapes the next character");
         }
         if (hasSyntaxAtEnd(id) || (idStart > 0 && OPENING_CHARACTERS.indexOf(key.charAt(0)) >= 0)) {
-            return "a key starts or ends with a quote or a bracket, as a list or a literal like b'7' does; "
-                    + (key.startsWith("'") || id.startsWith("'")
+            return new Defect(
+                    "a key starts or ends with a quote or a bracket, as a list or a literal like b'7' does",
+                    key.startsWith("'") || id.startsWith("'")
                             ? "pass --quote \"'\" if the file quotes its fields so"
                             : "write one bare id in each cell");
         }
         if (",;|".indexOf(id.charAt(id.length() - 1)) >= 0 && id.indexOf(' ') < 0) {
-            return "a key ends with a delimiter; remove it";
+            return new Defect("a key ends with a delimiter", "remove it");
         }
         if (!StringUtils.isAsciiPrintable(key)) {
             if (StringUtils.containsAny(key, INVISIBLE_CHARACTERS) || key.contains(MISDECODED_BYTE_ORDER_MARK)) {
-                return "a key has a no-break space, a zero-width space or a byte-order mark; replace or remove it";
+                return new Defect(
+                        "a key has a no-break space, a zero-width space or a byte-order mark", "replace or remove it");
             }
             if (StringUtils.isNumeric(id) && !StringUtils.isAsciiPrintable(id)) {
-                return "a key is a number with digits other than 0 to 9; write it in ASCII";
+                return new Defect("a key is a number with digits other than 0 to 9", "write it in ASCII");
             }
         }
-        if (idStart > 0 && key.regionMatches(idStart, key, 0, idStart) && options.isPrefix(key.substring(0, idStart))) {
-            return "a key has its prefix twice; omit the prefix option if the values have the prefix already";
+        if (idStart > 0 && key.regionMatches(idStart, key, 0, idStart) && isPrefix.test(key.substring(0, idStart))) {
+            return new Defect(
+                    "a key has its prefix twice", "omit the prefix option if the values have the prefix already");
         }
         return null;
     }
@@ -109,7 +119,7 @@ final class KeySpelling {
         int dotCount = 0;
         for (int index = 0; index < id.length(); index++) {
             char character = id.charAt(index);
-            if (FieldShapes.isDigit(character)) {
+            if (character >= '0' && character <= '9') {
                 continue;
             }
             if (index > 0 && NUMBER_SEPARATORS.indexOf(character) >= 0) {
