@@ -8,7 +8,25 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /** Counts durations in fixed buckets. Recording allocates once for each thread, which should be long-lived. Thread-safe. */
 public final class DurationHistogram {
     private static final long[] BUCKET_BOUNDS_MICROS = {
-        250, 500, 1_000, 2_000, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 1_000_000, 5_000_000, Long.MAX_VALUE
+        250,
+        500,
+        1_000,
+        2_000,
+        3_000,
+        5_000,
+        7_500,
+        10_000,
+        15_000,
+        25_000,
+        35_000,
+        50_000,
+        75_000,
+        100_000,
+        150_000,
+        250_000,
+        1_000_000,
+        5_000_000,
+        Long.MAX_VALUE
     };
 
     /** The index of the total in microseconds, after the buckets. */
