@@ -31,7 +31,9 @@ public enum ErrorCode {
     /** HTTP 404: the server knows no such operation or path. */
     NOT_FOUND,
     /** HTTP 422: a search has reached more than its maxVisited nodes. */
-    LIMIT_EXCEEDED;
+    LIMIT_EXCEEDED,
+    /** HTTP 410: retention has passed the version or the cursor of a read. */
+    VERSION_EXPIRED;
 
     static ErrorCode fromName(String name) {
         return Arrays.stream(values())
@@ -45,6 +47,7 @@ public enum ErrorCode {
             case 400 -> INVALID_ARGUMENT;
             case 401 -> UNAUTHENTICATED;
             case 403 -> PERMISSION_DENIED;
+            case 410 -> VERSION_EXPIRED;
             case 413 -> PAYLOAD_TOO_LARGE;
             case 422 -> LIMIT_EXCEEDED;
             case 429 -> RESOURCE_EXHAUSTED;

@@ -1461,6 +1461,7 @@ components:
                 PERMISSION_DENIED,
                 NOT_FOUND,
                 METHOD_NOT_ALLOWED,
+                VERSION_EXPIRED,
                 PAYLOAD_TOO_LARGE,
                 UNSUPPORTED_MEDIA_TYPE,
                 MISDIRECTED_REQUEST,

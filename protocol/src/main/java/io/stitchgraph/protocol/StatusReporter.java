@@ -74,7 +74,7 @@ record StatusReporter(
                         && localReplicas.stream().allMatch(replica -> replica.waitReason() == null),
                 groupBlocker != null ? groupBlocker : router.findRestartBlocker(),
                 view.getLatestVersion(),
-                view.getMetadata().content().getOldestVersion(),
+                Math.max(view.getMetadata().content().getOldestVersion(), view.getOldestVersion()),
                 view.getClusterVersion(),
                 placement.epoch(),
                 placement.servers(),

@@ -18,6 +18,7 @@ record GrpcStatus(int code, String message) {
             case RESOURCE_EXHAUSTED, PAYLOAD_TOO_LARGE, LIMIT_EXCEEDED -> 8;
             case MISDIRECTED_REQUEST -> 9; // FAILED_PRECONDITION
             case NOT_FOUND, METHOD_NOT_ALLOWED, UNSUPPORTED_MEDIA_TYPE -> 12; // UNIMPLEMENTED
+            case VERSION_EXPIRED -> 11; // OUT_OF_RANGE
             case INTERNAL -> 13;
             case UNAVAILABLE -> 14;
             case UNAUTHENTICATED -> 16;

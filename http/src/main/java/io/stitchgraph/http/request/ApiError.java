@@ -10,6 +10,7 @@ public enum ApiError {
     PERMISSION_DENIED(403),
     NOT_FOUND(404),
     METHOD_NOT_ALLOWED(405),
+    VERSION_EXPIRED(410),
     PAYLOAD_TOO_LARGE(413),
     UNSUPPORTED_MEDIA_TYPE(415),
     MISDIRECTED_REQUEST(421),
@@ -32,6 +33,7 @@ public enum ApiError {
             case UNAVAILABLE -> UNAVAILABLE;
             case DEADLINE_EXCEEDED -> DEADLINE_EXCEEDED;
             case LIMIT_EXCEEDED -> LIMIT_EXCEEDED;
+            case VERSION_EXPIRED -> VERSION_EXPIRED;
         };
     }
 

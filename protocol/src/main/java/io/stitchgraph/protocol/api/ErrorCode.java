@@ -7,5 +7,7 @@ public enum ErrorCode {
     UNAVAILABLE,
     DEADLINE_EXCEEDED,
     /** A search has reached more than its maxVisited nodes. */
-    LIMIT_EXCEEDED
+    LIMIT_EXCEEDED,
+    /** Retention has passed the version of a read. */
+    VERSION_EXPIRED
 }

@@ -441,6 +441,11 @@ public final class ClusterView implements Cloneable {
         return metadata;
     }
 
+    /** Returns the first version that retention has kept, or 0. The root may have raised it since. */
+    public long getOldestVersion() {
+        return metadata.oldestVersion();
+    }
+
     /** Returns false, and changes nothing, unless newMetadata is of a later version. */
     boolean offerMetadata(StreamMessage.Metadata newMetadata) {
         boolean isNew = newMetadata.version() > metadata.version();

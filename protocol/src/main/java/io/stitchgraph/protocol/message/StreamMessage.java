@@ -148,12 +148,17 @@ public sealed interface StreamMessage extends Message {
     }
 
     /** The root's metadata as of version. */
-    record Metadata(long version, ClusterMetadata content) implements StreamMessage {
+    record Metadata(long version, ClusterMetadata content, long oldestVersion) implements StreamMessage {
         /** Covers no version. */
         public static final Metadata UNKNOWN = new Metadata(-VersionGap.MIN_DISTANCE, ClusterMetadata.EMPTY);
 
+        /** For a cluster without retention. Otherwise oldestVersion is the first version that retention has kept. */
+        public Metadata(long version, ClusterMetadata content) {
+            this(version, content, 0);
+        }
+
         static Metadata decode(ByteReader reader) {
-            return new Metadata(reader.readVarint(), ClusterMetadata.decode(reader));
+            return new Metadata(reader.readVarint(), ClusterMetadata.decode(reader), reader.readVarint());
         }
 
         public boolean coversVersion(long readVersion) {
@@ -163,6 +168,7 @@ public sealed interface StreamMessage extends Message {
         @Override
         public void encode(ByteWriter writer) {
             content.encode(writer.writeVarint(version));
+            writer.writeVarint(oldestVersion);
         }
     }
 

@@ -37,13 +37,18 @@ public final class MetadataBarrier {
     }
 
     /**
-     * Runs onReadable, or fails request if the root has skipped version: a client may hold an answer from a lost version
+     * Runs onReadable, or fails request if retention has passed version, or the root has skipped it: a client may hold an answer from a lost version
      * with that number. version must not exceed the latest one that this server knows.
      */
     public void runIfReadable(Request<?> request, long version, Runnable onReadable) {
         runWhenKnown(request, view.getLatestVersion(), () -> {
             VersionGap gap = findGap(version);
-            if (gap == null) {
+            if (version < view.getOldestVersion()) {
+                request.fail(
+                        ErrorCode.VERSION_EXPIRED,
+                        "version=%d precedes oldestVersion=%d, below which retention has deleted the history"
+                                .formatted(version, view.getOldestVersion()));
+            } else if (gap == null) {
                 onReadable.run();
             } else {
                 // The console reads the ends of the gap from this message, and the importer its suffix.
