@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -43,6 +44,11 @@ public final class SpikeBenchmark implements Callable<Integer> {
     private static final int WARM_UP_CONCURRENCY = 2048;
     private static final double NORMAL_LOAD = 0.5;
 
+    /** Enough for the devices of 3 million accounts. */
+    private static final int BAN_COUNT = 250_000;
+
+    private static final int BANS_PER_REQUEST = 5_000;
+
     /** Service is normal in an interval in which this share of the checks is in time. */
     private static final double NORMAL_SHARE = 0.95;
 
@@ -50,8 +56,15 @@ public final class SpikeBenchmark implements Callable<Integer> {
         SCHEDULED,
         IN_TIME,
         PAYMENTS_IN_TIME,
+        LATE,
+        TIMEOUTS,
         ATTEMPTS,
         REFUSALS
+    }
+
+    /** The future has the size of the card's component. */
+    public interface PaymentSender {
+        CompletableFuture<Long> sendPayment(AsyncStitchgraph view, List<Edge> edges, String card);
     }
 
     /** The future of sender tells whether the answer is right. */
@@ -86,6 +99,14 @@ public final class SpikeBenchmark implements Callable<Integer> {
     @Option(names = "--http", description = "Use HTTP/1.1 instead of the stream.")
     private boolean isHttpOnly;
 
+    @Option(
+            names = "--nearest-ban",
+            description = "Ban a quarter of the devices, and let each payment search the nearest ban.")
+    private boolean searchesBans;
+
+    private PaymentSender paymentSender = (view, edges, card) -> view.writeEdges(edges, List.of(card))
+            .thenApply(result -> result.components().getFirst().size());
+
     private final long originNanos = System.nanoTime();
     private final AtomicLongArray counts = new AtomicLongArray(MAX_INTERVAL_COUNT * Count.values().length);
     private final AtomicLong wrongAnswerCount = new AtomicLong();
@@ -99,7 +120,7 @@ public final class SpikeBenchmark implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, ReflectiveOperationException {
         startClients();
         int warmInterval = getInterval(System.nanoTime()) - (RAMP_SECONDS + 1) * INTERVALS_PER_SECOND;
         double closedLoopRate = Math.max(100, getRate(new Step(warmInterval, RAMP_SECONDS), Count.IN_TIME));
@@ -129,7 +150,7 @@ public final class SpikeBenchmark implements Callable<Integer> {
         return wrongAnswerCount.get() == 0 ? 0 : 1;
     }
 
-    private void startClients() throws IOException, InterruptedException {
+    private void startClients() throws IOException, InterruptedException, ReflectiveOperationException {
         var options = new ClientOptions(LocalCluster.open(directory).getUrls())
                 .setIoThreadCount(1)
                 .setHttpOnly(isHttpOnly);
@@ -140,6 +161,13 @@ public final class SpikeBenchmark implements Callable<Integer> {
             clients.add(client);
             views.add(client.withTimeout(Duration.ofMillis(timeoutMillis)).async());
         }
+        if (searchesBans) {
+            paymentSender = Class.forName("io.stitchgraph.tools.SearchingPayments")
+                    .asSubclass(PaymentSender.class)
+                    .getConstructor()
+                    .newInstance();
+            banDevices(clients.getFirst().withTimeout(Duration.ofMinutes(1)).async());
+        }
         long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(warmUpSeconds);
         for (StitchgraphClient client : clients) {
             for (int index = 0; index < WARM_UP_CONCURRENCY / clientCount; index++) {
@@ -148,6 +176,15 @@ public final class SpikeBenchmark implements Callable<Integer> {
         }
         TimeUnit.SECONDS.sleep(warmUpSeconds + 1);
         views.forEach(view -> Thread.ofPlatform().daemon().start(() -> generateLoad(view)));
+    }
+
+    private static void banDevices(AsyncStitchgraph view) {
+        for (int firstIndex = 0; firstIndex < BAN_COUNT; firstIndex += BANS_PER_REQUEST) {
+            List<String> keys = IntStream.range(firstIndex, firstIndex + BANS_PER_REQUEST)
+                    .mapToObj(index -> "device:" + 4 * index)
+                    .toList();
+            view.writeBans(keys, true).join();
+        }
     }
 
     private void repeatChecks(AsyncStitchgraph view, long endNanos) {
@@ -229,9 +266,8 @@ public final class SpikeBenchmark implements Callable<Integer> {
                 List.of(new Edge("account:" + account, card), new Edge("account:" + account, "device:" + account / 3));
         return new Check(
                 true,
-                () -> view.writeEdges(edges, List.of(card)).thenApply(result -> {
+                () -> paymentSender.sendPayment(view, edges, card).thenApply(size -> {
                     storedAccountCount.addAndGet(isNew ? 1 : 0);
-                    long size = result.components().getFirst().size();
                     return size >= 3 && isValidSize(size);
                 }));
     }
@@ -251,12 +287,12 @@ public final class SpikeBenchmark implements Callable<Integer> {
                     if (check.isPayment()) {
                         addCount(dueNanos, Count.PAYMENTS_IN_TIME);
                     }
+                } else {
+                    addCount(dueNanos, Count.LATE);
                 }
                 return;
             }
-            if (isRefusal(failure)) {
-                addCount(dueNanos, Count.REFUSALS);
-            }
+            addCount(dueNanos, isRefusal(failure) ? Count.REFUSALS : Count.TIMEOUTS);
             if (remainingRetryCount > 0) {
                 sendCheck(check, dueNanos, remainingRetryCount - 1);
             }
@@ -289,7 +325,8 @@ public final class SpikeBenchmark implements Callable<Integer> {
             var part = new Step(step.firstInterval() + second * INTERVALS_PER_SECOND, 1);
             line.append(" %.0f".formatted(100 * getRate(part, Count.IN_TIME) / capacity));
         }
-        System.err.println(line);
+        System.err.printf(
+                "%s; late=%.0f/s timeouts=%.0f/s%n", line, getRate(step, Count.LATE), getRate(step, Count.TIMEOUTS));
     }
 
     private double getRate(Step step, Count count) {
