@@ -23,7 +23,9 @@ clients receive that seed for routing. A seeded xxHash is faster, and can be inv
 could apply its blocks, so the hash hides a key only from someone who cannot guess it.
 
 **Loads** bypass the root. Gateways filter each batch, after one confirmation for each load. Edges that were staged before a block cannot be
-taken out of a stage without rewriting it on every replica, so the load's job fails if it finds a blocked key. Holding the removal until every upload
+taken out of a stage without rewriting it on every replica. The load's job at first failed if it found a blocked key. It now labels the edges again without those
+keys, and the load's version gets a rule that hides their edges. An ordinary removal of the node in that version would be wrong: after an unblock during the
+labeling, it would also hide an acknowledged write. Copying the other edges into a second stage would double the load's disk space. Holding the removal until every upload
 has ended was rejected: an abandoned upload would delay a block for 10 minutes.
 
 **Merging an export** must not block a node that exists, and a hash does not name its node. The importer hashes every key of the cluster. A node that is

@@ -48,7 +48,6 @@ final class OperationWorkload {
     private final Map<String, Long> counters = new TreeMap<>();
     private @Nullable GraphTotals lastTotals;
     private int operationCount;
-    private boolean mayBeBlocked;
     private boolean isStopped;
 
     OperationWorkload(
@@ -83,11 +82,6 @@ final class OperationWorkload {
             }
         }
         caller.runLater(Draws.drawMillis(random, 100, 3_000), this::startOperations);
-    }
-
-    /** Lets a load fail because one of its nodes is blocked during its upload. */
-    void expectBlocks() {
-        mayBeBlocked = true;
     }
 
     /** Starts no more operations. */
@@ -230,7 +224,6 @@ final class OperationWorkload {
         checkThat(
                 isDone
                         || (isCancelled && record.error().contains("cancelled"))
-                        || (mayBeBlocked && record.error().contains("was blocked during its upload"))
                         || (mayLackCapacity && record.error().contains("disk")),
                 "a fault may only delay an operation: %s",
                 record);

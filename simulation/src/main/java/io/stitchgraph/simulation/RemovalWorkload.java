@@ -120,9 +120,6 @@ final class RemovalWorkload {
         }
         List<String> keys = drawList(12, this::drawKey);
         boolean blocks = drawChance(random, 0.4);
-        if (blocks) {
-            operations.expectBlocks();
-        }
         if (blocks && drawChance(random, 0.7)) {
             String requestId = "unblock" + removers.size();
             caller.runLater(Draws.drawMillis(random, 100, 5_000), () -> unblockKeys(requestId, keys));

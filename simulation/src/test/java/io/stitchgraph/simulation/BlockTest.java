@@ -3,13 +3,16 @@ package io.stitchgraph.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.Hubs;
+import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.OperationService;
+import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
@@ -17,6 +20,7 @@ import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.PartEnd;
 import java.time.Duration;
@@ -140,13 +144,24 @@ class BlockTest {
     }
 
     @Test
-    void skipsBlockedNodesInLaterLoadAndFailsLoadThatHasStagedOne() {
-        List<Edge> edges = List.of(createEdge("account:1", "card:1"), createEdge("account:1", JUNK));
-        assertThat(loadEdges(edges, () -> blockKeys(List.of(JUNK))).error()).contains("blocked during its upload");
-        assertThat(readSizes("account:1", JUNK)).containsExactly(0L, 0L);
+    void skipsNodeThatIsBlockedBeforeOrDuringUpload() {
+        List<Edge> edges = List.of(
+                createEdge("account:1", "card:1"), createEdge("account:1", JUNK), createEdge(JUNK, "account:2"));
+        OperationResult first = loadEdges(edges, () -> blockKeys(List.of(JUNK))).result();
+        assertThat(first.counts()).containsEntry("edgeCount", 1L).containsEntry("nodeCount", 2L);
+        assertThat(readSizes("account:1", JUNK, "account:2")).containsExactly(2L, 0L, 0L);
+        assertThat(readEdgeVersions("account:1")).containsExactly(first.version());
 
         assertThat(loadEdges(edges, () -> {}).result().counts()).containsEntry("edgeCount", 1L);
         assertThat(readSizes("account:1", JUNK)).containsExactly(2L, 0L);
+
+        unblockKey("first", JUNK);
+        long version = waitFor(sendEdges(0, edges.subList(1, 2))).stamp().version();
+        script.cluster.getServerIds().forEach(id -> script.getServer(id).losePower());
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+        script.cluster.waitUntilReady();
+        assertThat(readEdgeVersions("account:1")).containsExactlyInAnyOrder(first.version(), version);
+        assertThat(readEdgeVersions(JUNK)).containsExactly(version);
     }
 
     @Test
@@ -225,6 +240,13 @@ class BlockTest {
         return waitFor(send(
                 script.getLeaderId(ScriptedCluster.ROOT),
                 (service, callback) -> call.accept(service.getOperations(), callback)));
+    }
+
+    private List<Long> readEdgeVersions(String key) {
+        var start = new ListingStart.Node(Keys.encodeKey(key), false, ReadMode.FRESH);
+        Page<VersionedEdge> page =
+                waitFor(send(0, (service, callback) -> service.listNeighbors(start, 100, TIMEOUT_MILLIS, callback)));
+        return page.items().stream().map(VersionedEdge::version).toList();
     }
 
     private List<Long> readSizes(String... keys) {

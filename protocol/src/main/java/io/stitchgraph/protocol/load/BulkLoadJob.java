@@ -14,11 +14,14 @@ import io.stitchgraph.protocol.job.Job;
 import io.stitchgraph.protocol.job.JobHost;
 import io.stitchgraph.protocol.job.WorkerPlanner;
 import io.stitchgraph.protocol.job.model.JobKind;
+import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.staging.StagingAttempt;
 import io.stitchgraph.protocol.staging.StagingAttempt.Phase;
+import io.stitchgraph.storage.edge.RemovalRule;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Coordinates one attempt to label an uploaded load and to switch to it. docs/internals/restitch.md describes the phases. Owned by the event loop. */
 final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
+    /** Bounds the keys that a load excludes, which every replica keeps. */
+    static final int MAX_EXCLUDED_BYTES = 1 << 20;
+
+    static final String EXCLUSION_REFUSAL = "the nodes of the load that were blocked during its upload have over "
+            + MAX_EXCLUDED_BYTES + " bytes of keys; start the load again, which skips their edges";
+
     private static final Phase SEALING = new Phase("sealing the upload", 0, 0.01);
     private static final Phase LABELING = new Phase("labeling", 0.01, 0.6);
     private static final Phase FINDING = new Phase("finding existing nodes", 0.6, 0.68);
@@ -41,6 +50,10 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
     private final Listener listener;
     private final SequencedSet<Integer> suspectIds;
     private final StagingAttempt attempt;
+
+    /** The nodes that were blocked after some of their edges had been staged. */
+    private final List<byte[]> excludedKeys = new ArrayList<>();
+
     private @Nullable Job job;
     private Map<String, Long> usage = Map.of();
     private long edgeCount;
@@ -113,7 +126,9 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
                 new ByteWriter().writeVarint(record.id()).toByteArray(),
                 failure -> attempt.handleFailure(failure, suspectIds));
         attempt.enterPhase(LABELING);
-        runCommand(new LoadCommand.LabelEdges(), results -> {
+        runCommand(new LoadCommand.LabelEdges(List.copyOf(excludedKeys)), results -> {
+            edgeCount = 0;
+            nodeCount = 0;
             for (ByteReader result : results) {
                 edgeCount += result.readVarint();
                 nodeCount += result.readVarint();
@@ -128,10 +143,16 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
             int[] labelCounts = new int[results.size()];
             long newNodeCount = 0;
             long newKeyBytes = 0;
+            List<byte[]> blockedKeys = new ArrayList<>();
             for (int shardId = 0; shardId < labelCounts.length; shardId++) {
                 labelCounts[shardId] = results.get(shardId).readVarint32();
                 newNodeCount += results.get(shardId).readVarint();
                 newKeyBytes += results.get(shardId).readVarint();
+                blockedKeys.addAll(results.get(shardId).readList(ByteReader::readBytes));
+            }
+            if (!blockedKeys.isEmpty()) {
+                labelWithout(blockedKeys);
+                return;
             }
             // The upload could only estimate the new nodes, and a server without a worker checks nothing itself.
             long labelCount = Arrays.stream(labelCounts).asLongStream().sum();
@@ -139,10 +160,36 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
                 if (answer.hasRemaining()) {
                     listener.fail(answer.readString());
                 } else {
-                    attempt.reserveLabels(labelCounts, this::stageLabels);
+                    attempt.reserveLabels(
+                            labelCounts,
+                            reservation -> stageExclusion(reservation.stageId(), () -> stageLabels(reservation)));
                 }
             });
         });
+    }
+
+    /** The components that a blocked node has joined are wrong, so a new job labels the edges again. */
+    private void labelWithout(List<byte[]> blockedKeys) {
+        excludedKeys.addAll(blockedKeys);
+        if (excludedKeys.stream().mapToLong(key -> key.length).sum() > MAX_EXCLUDED_BYTES) {
+            listener.fail(EXCLUSION_REFUSAL);
+        } else {
+            requireNonNull(job).close();
+            labelEdges();
+        }
+    }
+
+    /** Staged edges cannot be taken back, so the edge stores get a rule that hides them. */
+    private void stageExclusion(long reservedStageId, Runnable next) {
+        if (excludedKeys.isEmpty()) {
+            next.run();
+            return;
+        }
+        List<RemovalRule> rules = List.of(new RemovalRule.LoadExclusion(excludedKeys));
+        var append = new StageRequest.AppendRules(
+                reservedStageId, Bytes.wrap(new ByteWriter().writeList(rules, RemovalRule::encode)));
+        attempt.<Boolean>callEachShard(
+                (shardId, callback) -> calls.appendRules(shardId, append, attempt::isClosed, callback), next);
     }
 
     private void stageLabels(StageCalls.Reservation reservation) {

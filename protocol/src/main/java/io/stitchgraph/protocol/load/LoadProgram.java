@@ -34,6 +34,9 @@ import io.stitchgraph.protocol.staging.LiveSummaries;
 import io.stitchgraph.storage.edge.EdgeCursor;
 import io.stitchgraph.storage.edge.EdgeSnapshot;
 import io.stitchgraph.storage.edge.EdgeStore;
+import io.stitchgraph.storage.edge.RemovalPreview;
+import io.stitchgraph.storage.edge.RemovalRule;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -61,6 +64,8 @@ final class LoadProgram implements JobProgram {
     /** For each key, its live label at the first round, or NONE. */
     private final LongArray liveLabels;
 
+    private final List<byte[]> blockedKeys = new ArrayList<>();
+
     /** Owned by the event loop. */
     private @Nullable EdgeSnapshot snapshot;
 
@@ -68,6 +73,7 @@ final class LoadProgram implements JobProgram {
     private long version;
     private long newNodeCount;
     private long newKeyBytes;
+    private long blockedKeyBytes;
 
     /** @param spareReplicaBytes returns, on the event loop, by how much each label index of this server can grow */
     LoadProgram(
@@ -97,7 +103,7 @@ final class LoadProgram implements JobProgram {
     public void runCommand(ByteReader command) {
         worker.setProgress(0);
         switch (LoadCommand.decode(command)) {
-            case LoadCommand.LabelEdges() -> labelEdges();
+            case LoadCommand.LabelEdges(List<byte[]> excludedKeys) -> labelEdges(excludedKeys);
             case LoadCommand.FindKeys(long firstVersion) -> findKeys(firstVersion);
             case LoadCommand.StageLabels(long stageId, int[] firstSequences) -> {
                 appender = new ChunkAppender(worker, stageCalls, stageId);
@@ -115,9 +121,13 @@ final class LoadProgram implements JobProgram {
         }
     }
 
-    private void labelEdges() {
+    private void labelEdges(List<byte[]> excludedKeys) {
+        var exclusion = new RemovalPreview(partitioner, List.of(new RemovalRule.Nodes(excludedKeys)));
         replica.pollReplica("have all edges of the load", this::openSnapshot, edges -> {
-            Supplier<EdgeCursor> openCursor = () -> edges.openCursor(0, 1, worker.getBufferBytes());
+            Supplier<EdgeCursor> openCursor = () -> excludedKeys.isEmpty()
+                    ? edges.openCursor(0, 1, worker.getBufferBytes())
+                    : edges.openPreview(
+                            exclusion, /* afterVersion= */ -1, /* skipsMatches= */ true, worker.getBufferBytes());
             int[] runningCount = {2};
             Runnable finishPart = () -> {
                 if (--runningCount[0] == 0) {
@@ -165,7 +175,7 @@ final class LoadProgram implements JobProgram {
                 this::findKeys);
     }
 
-    /** The upload has skipped the nodes that were blocked before it began. Staged edges cannot be taken back. */
+    /** The upload has skipped the nodes that were blocked before it began, so this finds only the later blocks. */
     private void findKeys(BlockList blocks) {
         var hasher = new BlockHasher();
         byte[] key = new byte[Keys.MAX_LENGTH];
@@ -175,9 +185,7 @@ final class LoadProgram implements JobProgram {
                 int length = keys.readKey(keyIndex, key);
                 newKeyBytes += length;
                 if (!blocks.isEmpty() && blocks.containsKey(Arrays.copyOf(key, length), hasher)) {
-                    throw new JobException(
-                            JobFailure.Cause.CAPACITY,
-                            "a node of the load was blocked during its upload; start the load again, which skips that node's edges");
+                    addBlockedKey(Arrays.copyOf(key, length));
                 }
             } else {
                 liveLabels.set(keyIndex, label);
@@ -188,6 +196,14 @@ final class LoadProgram implements JobProgram {
                 version,
                 () -> replica.findNodes(
                         keys, keys.getCount(), keyIndex -> keyIndex, version, recordLabel, this::countNewKeys));
+    }
+
+    private void addBlockedKey(byte[] key) {
+        blockedKeys.add(key);
+        blockedKeyBytes += key.length;
+        if (blockedKeyBytes > BulkLoadJob.MAX_EXCLUDED_BYTES) {
+            throw new JobException(JobFailure.Cause.CAPACITY, BulkLoadJob.EXCLUSION_REFUSAL);
+        }
     }
 
     /** Adds the load components that have new keys. Each needs a label, whose offset in the reservation is its row. */
@@ -206,6 +222,7 @@ final class LoadProgram implements JobProgram {
                         .writeVarint(forest.getTable().getRowCount())
                         .writeVarint(newNodeCount)
                         .writeVarint(newKeyBytes)
+                        .writeList(blockedKeys, (key, out) -> out.writeBytes(key))
                         .toByteArray())));
     }
 

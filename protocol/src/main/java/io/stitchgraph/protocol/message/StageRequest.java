@@ -120,7 +120,7 @@ public sealed interface StageRequest extends GroupRequest {
         }
     }
 
-    /** Makes the activation of a stage a removal, with an encoded list of {@code RemovalRule}s. */
+    /** Gives a stage an encoded list of {@code RemovalRule}s: those of a removal, or the exclusion of a load. */
     record AppendRules(long stageId, Bytes rules) implements LoadRecord {
         static AppendRules decode(ByteReader reader) {
             return new AppendRules(reader.readVarint(), Bytes.decode(reader));

@@ -1,6 +1,11 @@
 package io.stitchgraph.storage.edge;
 
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the versions of an entry their meaning. An edge is present from a write until a removal matches it, so
@@ -21,16 +26,61 @@ record EdgeHistory(VersionMarks marks, RemovalIndex removals) {
     static final long ABSENT = -1;
 
     /** Returns the first version since the edge of entry was last absent, or {@link #ABSENT} if readVersion lacks it. */
-    long findFirstVersion(EdgeView entry, long readVersion) {
+    long findFirstVersion(EdgeView storedEntry, long readVersion) {
+        EdgeView entry = omitExcludedVersions(storedEntry);
+        if (entry == null) {
+            return ABSENT;
+        }
         int start = findFirstIndex(entry, readVersion);
         return start <= entry.laterCount && entry.getVersion(start) <= readVersion ? entry.getVersion(start) : ABSENT;
     }
 
     /** Returns whether a removal just after readVersion would take the edge of entry with rule, which lists neither edges nor nodes. */
-    boolean isMatchedNext(EdgeView entry, long readVersion, RemovalRule rule) {
+    boolean isMatchedNext(EdgeView storedEntry, long readVersion, RemovalRule rule) {
+        EdgeView entry = omitExcludedVersions(storedEntry);
+        if (entry == null) {
+            return false;
+        }
         int start = findFirstIndex(entry, readVersion);
         int end = countVersionsBefore(entry, start, readVersion + 1);
         return start < end && isMatch(new RemovalIndex.VersionRule(readVersion, rule), entry, start, end);
+    }
+
+    /**
+     * Returns entry without the versions of the loads that exclude it, or null if it has no other. Merges can ignore exclusions,
+     * because a load's version makes no other version redundant.
+     */
+    private @Nullable EdgeView omitExcludedVersions(EdgeView entry) {
+        if (!removals.hasExclusions() || countExcludedVersions(entry) == 0) {
+            return entry;
+        }
+        long[] versions = IntStream.rangeClosed(0, entry.laterCount)
+                .mapToLong(entry::getVersion)
+                .filter(version -> !isExcluded(entry, version))
+                .toArray();
+        if (versions.length == 0) {
+            return null;
+        }
+        var record = new ByteWriter();
+        entry.writeRecord(record);
+        var copy = new EdgeView();
+        copy.parseRecord(new ByteReader(record.toByteArray()));
+        copy.sortKey = entry.sortKey;
+        copy.version = versions[0];
+        Arrays.stream(versions).forEach(copy::addVersion);
+        return copy;
+    }
+
+    private int countExcludedVersions(EdgeView entry) {
+        int count = 0;
+        for (int index = 0; index <= entry.laterCount; index++) {
+            count += isExcluded(entry, entry.getVersion(index)) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private boolean isExcluded(EdgeView entry, long version) {
+        return marks.isLoad(version) && removals.isExcluded(entry, version);
     }
 
     /** Returns the index of the first version of entry that no removal up to readVersion hides. */

@@ -4,7 +4,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.List;
 
-/** All rules that take effect in version, in which no edge is written. */
+/** All rules that take effect in version, in which no edge is written, or the {@link RemovalRule.LoadExclusion} of a load with that version. */
 public record Removal(long version, List<RemovalRule> rules) {
     public static Removal decode(ByteReader reader) {
         return new Removal(reader.readVarint(), reader.readList(RemovalRule::decode));

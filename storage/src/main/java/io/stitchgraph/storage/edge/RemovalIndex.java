@@ -32,6 +32,7 @@ final class RemovalIndex {
     private final Long2LongOpenHashMap undoVersionsByLoad;
     private final Long2ObjectOpenHashMap<@Nullable NodeListing> nodesByHash;
     private final Long2ObjectOpenHashMap<@Nullable EntryListing> entriesBySortKey;
+    private final Long2ObjectOpenHashMap<@Nullable NodeListing> exclusionsByHash;
     private long lastVersion;
     private long memoryBytes;
 
@@ -42,6 +43,7 @@ final class RemovalIndex {
         undoVersionsByLoad = new Long2LongOpenHashMap();
         nodesByHash = new Long2ObjectOpenHashMap<>(0);
         entriesBySortKey = new Long2ObjectOpenHashMap<>(0);
+        exclusionsByHash = new Long2ObjectOpenHashMap<>(0);
     }
 
     private RemovalIndex(RemovalIndex original) {
@@ -51,6 +53,7 @@ final class RemovalIndex {
         undoVersionsByLoad = original.undoVersionsByLoad.clone();
         nodesByHash = original.nodesByHash.clone();
         entriesBySortKey = original.entriesBySortKey.clone();
+        exclusionsByHash = original.exclusionsByHash.clone();
         lastVersion = original.lastVersion;
         memoryBytes = original.memoryBytes;
     }
@@ -107,8 +110,29 @@ final class RemovalIndex {
 
     /** Returns the version of the last removal up to maxVersion that lists the node with this key, or 0. */
     long findLastListing(byte[] array, int offset, int length, long maxVersion) {
+        return findLastListing(nodesByHash, array, offset, length, maxVersion);
+    }
+
+    /** Returns whether the load with loadVersion has excluded one of the nodes of entry. */
+    boolean isExcluded(EdgeView entry, long loadVersion) {
+        return findLastListing(exclusionsByHash, entry.array, entry.sourceOffset, entry.sourceLength, loadVersion)
+                        == loadVersion
+                || findLastListing(exclusionsByHash, entry.array, entry.targetOffset, entry.targetLength, loadVersion)
+                        == loadVersion;
+    }
+
+    boolean hasExclusions() {
+        return !exclusionsByHash.isEmpty();
+    }
+
+    private long findLastListing(
+            Long2ObjectOpenHashMap<@Nullable NodeListing> listingsByHash,
+            byte[] array,
+            int offset,
+            int length,
+            long maxVersion) {
         NodeListing listing =
-                nodesByHash.isEmpty() ? null : nodesByHash.get(partitioner.hashKey(array, offset, length));
+                listingsByHash.isEmpty() ? null : listingsByHash.get(partitioner.hashKey(array, offset, length));
         for (; listing != null; listing = listing.next()) {
             if (listing.version() <= maxVersion
                     && Arrays.equals(listing.key(), 0, listing.key().length, array, offset, offset + length)) {
@@ -121,7 +145,8 @@ final class RemovalIndex {
     private void addRule(RemovalRule rule) {
         switch (rule) {
             case RemovalRule.Edges(List<Edge> edges) -> edges.forEach(this::addEdge);
-            case RemovalRule.Nodes(List<byte[]> keys) -> keys.forEach(this::addNode);
+            case RemovalRule.Nodes(List<byte[]> keys) -> keys.forEach(key -> addNode(nodesByHash, key));
+            case RemovalRule.LoadExclusion(List<byte[]> keys) -> keys.forEach(key -> addNode(exclusionsByHash, key));
             case RemovalRule.Load(long loadVersion) -> {
                 undoVersionsByLoad.putIfAbsent(loadVersion, lastVersion);
                 versionRules.add(new VersionRule(lastVersion, rule));
@@ -131,9 +156,9 @@ final class RemovalIndex {
         }
     }
 
-    private void addNode(byte[] key) {
+    private void addNode(Long2ObjectOpenHashMap<@Nullable NodeListing> listingsByHash, byte[] key) {
         long hash = partitioner.hashKey(key);
-        nodesByHash.put(hash, new NodeListing(key, lastVersion, nodesByHash.get(hash)));
+        listingsByHash.put(hash, new NodeListing(key, lastVersion, listingsByHash.get(hash)));
         memoryBytes += LISTING_OVERHEAD_BYTES + 2L * key.length;
     }
 

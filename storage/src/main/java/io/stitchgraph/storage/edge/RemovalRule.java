@@ -25,13 +25,20 @@ public sealed interface RemovalRule {
     /** Matches the edges that were last written before periodVersion, the start of a period. Undone loads do not count. */
     record Expiry(long periodVersion) implements RemovalRule {}
 
+    /**
+     * The rule of a bulk load's own version: that version does not count as a write of the edges that have one of these keys as
+     * their source or target. Other writes of those edges are not affected.
+     */
+    record LoadExclusion(List<byte[]> keys) implements RemovalRule {}
+
     static RemovalRule decode(ByteReader reader) {
-        return switch (reader.readVarintBelow(5)) {
+        return switch (reader.readVarintBelow(6)) {
             case 0 -> new Edges(reader.readList(Edge::decode));
             case 1 -> new Nodes(reader.readList(ByteReader::readBytes));
             case 2 -> new VersionRange(reader.readVarint(), reader.readVarint());
             case 3 -> new Load(reader.readVarint());
-            default -> new Expiry(reader.readVarint());
+            case 4 -> new Expiry(reader.readVarint());
+            default -> new LoadExclusion(reader.readList(ByteReader::readBytes));
         };
     }
 
@@ -43,6 +50,8 @@ public sealed interface RemovalRule {
                 writer.writeVarint(2).writeVarint(fromVersion).writeVarint(toVersion);
             case Load(long loadVersion) -> writer.writeVarint(3).writeVarint(loadVersion);
             case Expiry(long periodVersion) -> writer.writeVarint(4).writeVarint(periodVersion);
+            case LoadExclusion(List<byte[]> keys) ->
+                writer.writeVarint(5).writeList(keys, (key, out) -> out.writeBytes(key));
         }
     }
 }

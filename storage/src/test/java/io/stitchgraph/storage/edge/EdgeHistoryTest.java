@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The versions of one edge, in runs that are merged in every possible way, against a {@link GraphModel}. */
 class EdgeHistoryTest {
@@ -67,12 +68,16 @@ class EdgeHistoryTest {
     }
 
     /** Each merge and each search for a repeat knows only the marks that it must, and any prefix of the removals. */
-    @Test
-    void keepsEveryVersionThroughRandomMergesAndDroppedRepeats() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsEveryVersionThroughRandomMergesAndDroppedRepeats(boolean hasExclusions) {
         int droppedCount = 0;
         for (int seed = 0; seed < 5000; seed++) {
             var random = new Random(seed);
             drawModel(random);
+            if (hasExclusions) {
+                drawExclusions(random);
+            }
             long[] expected = computeExpectedVersions();
             boolean isReverse = seed % 2 == 0;
             List<Long> arrivals = new ArrayList<>(model.edgesByVersion.keySet());
@@ -139,6 +144,17 @@ class EdgeHistoryTest {
             } else if (choice < 37) {
                 model.drawRemoval(version, random, () -> random.nextInt(5) == 0 ? EDGE : OTHER_EDGE);
             }
+        }
+    }
+
+    private void drawExclusions(Random random) {
+        List<byte[]> keys = List.of(
+                EDGE.toEdge().source(),
+                EDGE.toEdge().target(),
+                OTHER_EDGE.toEdge().source());
+        for (long version : model.loadVersions) {
+            var exclusion = new RemovalRule.LoadExclusion(List.of(keys.get(random.nextInt(keys.size()))));
+            model.removalsByVersion.put(version, new Removal(version, List.of(exclusion)));
         }
     }
 

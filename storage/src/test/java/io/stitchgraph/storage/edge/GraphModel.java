@@ -32,14 +32,19 @@ final class GraphModel {
         var versions = new TreeSet<>(edgesByVersion.keySet());
         versions.addAll(removalsByVersion.keySet());
         for (long version : versions.headSet(readVersion, true)) {
+            List<RemovalRule> rules = removalsByVersion.containsKey(version)
+                    ? removalsByVersion.get(version).rules()
+                    : List.of();
             for (TextEdge edge : edgesByVersion.getOrDefault(version, List.of())) {
+                if (rules.stream()
+                        .anyMatch(rule ->
+                                rule instanceof RemovalRule.LoadExclusion(List<byte[]> keys) && hasNode(edge, keys))) {
+                    continue;
+                }
                 present.computeIfAbsent(edge, _ -> new PresentEdge(version, new TreeSet<>()))
                         .writeVersions()
                         .add(version);
             }
-            List<RemovalRule> rules = removalsByVersion.containsKey(version)
-                    ? removalsByVersion.get(version).rules()
-                    : List.of();
             for (RemovalRule rule : rules) {
                 if (rule instanceof RemovalRule.Load(long loadVersion)) {
                     present.values().forEach(state -> state.writeVersions().remove(loadVersion));
@@ -89,20 +94,23 @@ final class GraphModel {
         };
     }
 
+    private static boolean hasNode(TextEdge edge, List<byte[]> keys) {
+        return keys.stream()
+                .map(key -> new String(key, UTF_8))
+                .anyMatch(key -> key.equals(edge.source()) || key.equals(edge.target()));
+    }
+
     private static boolean isMatch(RemovalRule rule, TextEdge edge, PresentEdge state) {
         return switch (rule) {
             case RemovalRule.Edges(List<Edge> edges) ->
                 edges.stream()
                         .anyMatch(listed ->
                                 Row.of(new VersionedEdge(listed, 0)).edge().equals(edge));
-            case RemovalRule.Nodes(List<byte[]> keys) ->
-                keys.stream()
-                        .map(key -> new String(key, UTF_8))
-                        .anyMatch(key -> key.equals(edge.source()) || key.equals(edge.target()));
+            case RemovalRule.Nodes(List<byte[]> keys) -> hasNode(edge, keys);
             case RemovalRule.VersionRange(long fromVersion, long toVersion) ->
                 state.firstVersion() >= fromVersion && state.firstVersion() <= toVersion;
             case RemovalRule.Expiry(long periodVersion) -> state.writeVersions().last() < periodVersion;
-            case RemovalRule.Load _ -> false;
+            case RemovalRule.Load _, RemovalRule.LoadExclusion _ -> false;
         };
     }
 }

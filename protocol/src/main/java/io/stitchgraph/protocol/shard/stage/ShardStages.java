@@ -76,7 +76,7 @@ public final class ShardStages {
     private final Map<Long, Load> loads = new TreeMap<>();
     private final Set<Long> committedStageIds = new TreeSet<>();
 
-    /** The encoded rules of removals, by the id of their stage, until that is committed or dropped. */
+    /** The encoded rules of removals and the exclusions of loads, by the id of their stage, until that is committed or dropped. */
     private final Map<Long, Bytes> stagedRules = new TreeMap<>();
 
     public ShardStages(EdgeStore edgeStore, ChunkStore chunks) {
@@ -185,10 +185,12 @@ public final class ShardStages {
             return;
         }
         Bytes rules = stagedRules.remove(commit.stageId());
+        List<RemovalRule> decodedRules =
+                rules == null ? List.of() : rules.openReader().readList(RemovalRule::decode);
         if (rules != null) {
-            edgeStore.addRemoval(
-                    new Removal(commit.version(), rules.openReader().readList(RemovalRule::decode)));
-        } else {
+            edgeStore.addRemoval(new Removal(commit.version(), decodedRules));
+        }
+        if (rules == null || decodedRules.stream().anyMatch(RemovalRule.LoadExclusion.class::isInstance)) {
             loads.put(commit.operationId(), Load.CLOSED);
             edgeStore.commitStage(commit.operationId(), commit.version());
         }
