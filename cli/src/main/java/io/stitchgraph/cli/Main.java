@@ -16,6 +16,7 @@ import io.stitchgraph.cli.query.PathCommand;
 import io.stitchgraph.cli.query.RemoveCommand;
 import io.stitchgraph.cli.query.StatusCommand;
 import io.stitchgraph.cli.query.UnblockCommand;
+import io.stitchgraph.cli.query.VersionCommand;
 import io.stitchgraph.platform.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -99,6 +100,7 @@ public final class Main {
                 BanCommand.Ban.class,
                 BanCommand.Unban.class,
                 HubsCommand.class,
+                VersionCommand.class,
                 RemoveCommand.class,
                 UnblockCommand.class,
                 StatusCommand.class,

@@ -8,6 +8,7 @@ import io.stitchgraph.client.Request.Kind;
 import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -281,6 +282,14 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return send(
                 Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/restore/add-blocks", body),
                 json -> json.getLong("version"));
+    }
+
+    public CompletableFuture<VersionTime> findVersion(Instant time) {
+        return sendGet(() -> "/v1/version?time=" + encodeParameter(time.toString()), VersionTime::decode);
+    }
+
+    public CompletableFuture<VersionTime> findTime(long version) {
+        return sendGet(() -> "/v1/version?version=" + version, VersionTime::decode);
     }
 
     public CompletableFuture<HubsResult> readHubs(int limit) {

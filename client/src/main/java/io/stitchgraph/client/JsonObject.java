@@ -2,6 +2,8 @@ package io.stitchgraph.client;
 
 import com.fasterxml.jackson.jr.ob.JSON;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -50,6 +52,14 @@ final class JsonObject {
 
     String getString(String name) {
         return convert(name, fields.get(name), String.class);
+    }
+
+    Instant getTime(String name) {
+        try {
+            return Instant.parse(getString(name));
+        } catch (DateTimeParseException e) {
+            throw new StitchgraphException(ErrorCode.INVALID_RESPONSE, "response field " + name + " is not a time", e);
+        }
     }
 
     /** Returns a field that must be present and may be null. */

@@ -2,6 +2,7 @@ package io.stitchgraph.client;
 
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -328,6 +329,16 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     /** Applies up to 10,000 {@link Block}s of an export, whose nodes must not exist here. Returns a version with them. */
     public long addBlocks(String secret, List<String> hashes) {
         return transport.await(() -> async.addBlocks(secret, hashes));
+    }
+
+    /** Returns the newest version that was committed by time. It throws VERSION_EXPIRED for a time before the cluster's history. */
+    public VersionTime findVersion(Instant time) {
+        return transport.await(() -> async.findVersion(time));
+    }
+
+    /** Returns when version was committed. */
+    public VersionTime findTime(long version) {
+        return transport.await(() -> async.findTime(version));
     }
 
     /** Reads up to 1,000 nodes of the highest degree, at a fresh version. */

@@ -218,6 +218,25 @@ paths:
               schema: { $ref: "#/components/schemas/BanChangePage" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/version:
+    get:
+      operationId: findVersion
+      summary: Finds the newest version that was committed by a time, or the time of a version. Without either it returns a fresh version.
+      parameters:
+        - name: time
+          in: query
+          description: A future time is a 400, and one before the history that the cluster keeps is a 410.
+          schema: { type: string, format: date-time }
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/VersionTime" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/hubs:
     get:
       operationId: listHubs
@@ -1073,6 +1092,12 @@ components:
         nextCursor: { type: [string, "null"], description: Only null ends the listing. }
         version: { $ref: "#/components/schemas/Version" }
         lagMillis: { $ref: "#/components/schemas/LagMillis" }
+    VersionTime:
+      type: object
+      required: [version, time]
+      properties:
+        version: { type: integer, format: int64 }
+        time: { type: string, format: date-time, description: When the version was committed. It may be rounded up. }
     HubList:
       type: object
       required: [hubs, version]
@@ -1466,6 +1491,7 @@ components:
                 UNSUPPORTED_MEDIA_TYPE,
                 MISDIRECTED_REQUEST,
                 LIMIT_EXCEEDED,
+                VERSION_EXPIRED,
                 RESOURCE_EXHAUSTED,
                 INTERNAL,
                 UNAVAILABLE,

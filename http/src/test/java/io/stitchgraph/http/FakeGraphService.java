@@ -35,6 +35,7 @@ import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.api.VersionTime;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -103,6 +104,18 @@ class FakeGraphService implements GraphService {
     @Override
     public OperationService getOperations() {
         return operations;
+    }
+
+    /** Version N is committed N seconds after the epoch. */
+    @Override
+    public void findVersion(long epochMillis, long timeoutMillis, Callback<VersionTime> callback) {
+        readTime(new ReadMode.Pinned(Math.min(version, epochMillis / 1000)), timeoutMillis, callback);
+    }
+
+    @Override
+    public void readTime(ReadMode mode, long timeoutMillis, Callback<VersionTime> callback) {
+        long readVersion = mode instanceof ReadMode.Pinned(long pinnedVersion) ? pinnedVersion : version;
+        complete(timeoutMillis, callback, () -> new VersionTime(readVersion, readVersion * 1000));
     }
 
     @Override

@@ -53,8 +53,13 @@ public final class SimulatedServer {
         wallClockErrorMillis = error.toMillis();
     }
 
+    /** Returns what a wall clock without an error shows at the scheduler's time trueNanos. */
+    public static long toEpochMillis(long trueNanos) {
+        return START_EPOCH_MILLIS + trueNanos / 1_000_000;
+    }
+
     private long getEpochMillis() {
-        return START_EPOCH_MILLIS + scheduler.getNanoTime() / 1_000_000 + wallClockErrorMillis;
+        return toEpochMillis(scheduler.getNanoTime()) + wallClockErrorMillis;
     }
 
     public int getServerId() {

@@ -4,7 +4,6 @@ import static io.stitchgraph.platform.TerminalText.formatCount;
 
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.OperationStatus;
-import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.importer.write.ProgressPrinter;
 import io.stitchgraph.platform.TerminalText;
@@ -36,8 +35,12 @@ public final class AuditCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
 
-    @Option(names = "--version", paramLabel = "V", description = "Audit this graph version. Default: the latest.")
-    private @Nullable Long version;
+    @Option(
+            names = "--version",
+            paramLabel = "V",
+            converter = VersionArgument.Converter.class,
+            description = "Audit this graph version, or that of this time. Default: the latest.")
+    private @Nullable VersionArgument version;
 
     @Mixin
     private OutputOptions output;
@@ -47,7 +50,7 @@ public final class AuditCommand implements Callable<Integer> {
         OperationStatus audit;
         try (StitchgraphClient client = new StitchgraphClient(
                 connection.createClientOptions(connection.discoverUrls(connection.createClientOptions())))) {
-            String operationId = client.startAudit(version == null ? ReadMode.FRESH : ReadMode.pinned(version))
+            String operationId = client.startAudit(VersionArgument.resolveReadMode(version, client))
                     .operationId();
             output.printNote("operation " + operationId + " has started");
             audit = client.withTimeout(TIMEOUT)

@@ -43,8 +43,9 @@ public abstract sealed class BanCommand implements Callable<Integer> {
     @Option(
             names = "--based-on-version",
             paramLabel = "V",
-            description = "Skip nodes with an opposite decision after version V. Default: a fresh version.")
-    private @Nullable Long basedOnVersion;
+            converter = VersionArgument.Converter.class,
+            description = "Skip nodes with an opposite decision after version or time V. Default: a fresh version.")
+    private @Nullable VersionArgument basedOnVersion;
 
     @Parameters(arity = "1..*", paramLabel = "NODE", description = "Up to 10,000 node keys.")
     private List<String> nodes;
@@ -59,7 +60,7 @@ public abstract sealed class BanCommand implements Callable<Integer> {
         long usedVersion;
         BanResult result;
         try (StitchgraphClient client = connection.createClient()) {
-            usedVersion = basedOnVersion == null ? client.readVersion() : basedOnVersion;
+            usedVersion = basedOnVersion == null ? client.readVersion() : basedOnVersion.resolveVersion(client);
             try {
                 result = client.changeBans(distinctNodes, banned, usedVersion);
             } catch (UnknownOutcomeException e) {

@@ -32,7 +32,7 @@ public final class ComponentCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ComponentsResult result;
         try (StitchgraphClient client = connection.createClient()) {
-            result = client.readComponents(nodes, read.getReadMode());
+            result = client.readComponents(nodes, read.resolveReadMode(client));
         }
         for (Component component : result.components()) {
             if (output.isJson()) {

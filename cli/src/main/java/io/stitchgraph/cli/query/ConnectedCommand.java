@@ -31,7 +31,7 @@ public final class ConnectedCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ConnectedResult result;
         try (StitchgraphClient client = connection.createClient()) {
-            result = client.readConnected(firstNode, secondNode, read.getReadMode());
+            result = client.readConnected(firstNode, secondNode, read.resolveReadMode(client));
         }
         if (output.isJson()) {
             output.printObject(json -> {

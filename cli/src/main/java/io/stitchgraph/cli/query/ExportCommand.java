@@ -75,8 +75,12 @@ public final class ExportCommand implements Callable<Integer> {
             description = "For components: jsonl, csv or parquet. Default: the extension of --output, else jsonl.")
     private @Nullable Format requestedFormat;
 
-    @Option(names = "--version", paramLabel = "V", description = "Export this graph version. Default: a fresh one.")
-    private @Nullable Long version;
+    @Option(
+            names = "--version",
+            paramLabel = "V",
+            converter = VersionArgument.Converter.class,
+            description = "Export this graph version, or that of this time. Default: a fresh one.")
+    private @Nullable VersionArgument version;
 
     @Option(names = "--shard", paramLabel = "K", description = "Export only this shard.")
     private @Nullable Integer shardId;
@@ -158,8 +162,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     private void exportStream(StitchgraphClient client) throws IOException {
-        try (ExportIterator<?> reader =
-                openReader(client, shardId, version == null ? ReadMode.FRESH : ReadMode.pinned(version))) {
+        try (ExportIterator<?> reader = openReader(client, shardId, VersionArgument.resolveReadMode(version, client))) {
             if (outputFile.equals(STANDARD_OUTPUT)) {
                 writeText(reader, output.getWriter());
                 return;
@@ -173,7 +176,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     private void exportShards(StitchgraphClient client) throws IOException {
-        long exportVersion = version == null ? client.readVersion() : version;
+        long exportVersion = version == null ? client.readVersion() : version.resolveVersion(client);
         int shardCount = client.getStatus().shards().size();
         var itemCount = new AtomicLong();
         OutputFile.createDirectory(outputFile, directory -> {

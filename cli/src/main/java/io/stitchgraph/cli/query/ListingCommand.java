@@ -59,7 +59,7 @@ abstract class ListingCommand implements Callable<Integer> {
         }
         checkOptions(command.commandLine());
         try (StitchgraphClient client = connection.createClient()) {
-            printItems(client, node, read.getReadMode());
+            printItems(client, node, read.resolveReadMode(client));
         }
         output.flush();
         return 0;

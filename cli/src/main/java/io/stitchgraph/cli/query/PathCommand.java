@@ -65,8 +65,8 @@ public final class PathCommand implements Callable<Integer> {
         PathResult result;
         try (StitchgraphClient client = connection.createClient()) {
             result = target == null
-                    ? client.findPathToBan(nodes, options, read.getReadMode())
-                    : client.findPath(nodes, target, options, read.getReadMode());
+                    ? client.findPathToBan(nodes, options, read.resolveReadMode(client))
+                    : client.findPath(nodes, target, options, read.resolveReadMode(client));
         }
         if (output.isJson()) {
             output.printObject(json -> {

@@ -2,6 +2,7 @@ package io.stitchgraph.cli.query;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -14,8 +15,12 @@ final class ReadOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
-    @Option(names = "--version", paramLabel = "V", description = "Read at exactly this graph version.")
-    private @Nullable Long version;
+    @Option(
+            names = "--version",
+            paramLabel = "V",
+            converter = VersionArgument.Converter.class,
+            description = "Read at exactly this graph version, or as of this time.")
+    private @Nullable VersionArgument version;
 
     @Option(
             names = "--max-lag-millis",
@@ -23,12 +28,12 @@ final class ReadOptions {
             description = "Accept an answer that lags by up to N ms (1 to 60000). By default a read is fresh.")
     private @Nullable Long maxLagMillis;
 
-    ReadMode getReadMode() {
+    ReadMode resolveReadMode(StitchgraphClient client) {
         if (version != null && maxLagMillis != null) {
             throw new ParameterException(command.commandLine(), "--version and --max-lag-millis exclude each other");
         }
         if (version != null) {
-            return ReadMode.pinned(version);
+            return VersionArgument.resolveReadMode(version, client);
         }
         return maxLagMillis == null ? ReadMode.FRESH : ReadMode.stale(maxLagMillis);
     }

@@ -94,12 +94,19 @@ final class RemovalRunner {
     /** describeInput returns the first lines of the preview. */
     void runRemovals(List<Removal> selections, Function<StitchgraphClient, List<String>> describeInput)
             throws IOException {
-        List<Removal> removals = selections.stream()
-                .map(removal -> removesIsolatedNodes ? removal.withIsolatedNodes() : removal)
-                .toList();
+        runRemovals(_ -> selections, describeInput);
+    }
+
+    void runRemovals(
+            Function<StitchgraphClient, List<Removal>> selectRemovals,
+            Function<StitchgraphClient, List<String>> describeInput)
+            throws IOException {
         try (var client = new StitchgraphClient(connection
                 .createClientOptions(connection.discoverUrls(connection.createClientOptions()))
                 .setTimeout(TIMEOUT))) {
+            List<Removal> removals = selectRemovals.apply(client).stream()
+                    .map(removal -> removesIsolatedNodes ? removal.withIsolatedNodes() : removal)
+                    .toList();
             if (isDryRun || !isConfirmed) {
                 describeInput.apply(client).forEach(output::printNote);
                 if (removals.size() > 1) {

@@ -183,16 +183,25 @@ public final class RemoveCommand {
         @Mixin
         private RemovalRunner runner;
 
-        @Parameters(index = "0", paramLabel = "FROM", description = "The first version.")
-        private long fromVersion;
+        @Parameters(
+                index = "0",
+                paramLabel = "FROM",
+                converter = VersionArgument.Converter.class,
+                description = "The first version, or the time after which the range starts.")
+        private VersionArgument fromVersion;
 
-        @Parameters(index = "1", paramLabel = "TO", description = "The last version.")
-        private long toVersion;
+        @Parameters(
+                index = "1",
+                paramLabel = "TO",
+                converter = VersionArgument.Converter.class,
+                description = "The last version, or the time at which the range ends.")
+        private VersionArgument toVersion;
 
         @Override
         public Integer call() throws IOException {
             runner.runRemovals(
-                    List.of(Removal.ofVersions(fromVersion, toVersion)),
+                    client -> List.of(Removal.ofVersions(
+                            fromVersion.resolveFirstVersion(client), toVersion.resolveVersion(client))),
                     _ -> List.of(
                             "a range matches the new edges of every writer, also those that were written again later"));
             return 0;

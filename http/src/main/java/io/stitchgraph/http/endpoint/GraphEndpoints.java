@@ -8,6 +8,7 @@ import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.SearchRequests;
+import io.stitchgraph.http.request.Times;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.Callback;
@@ -19,7 +20,9 @@ import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.VersionTime;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The writes, reads, listings and export of the API. Stateless; each method runs on the exchange's HTTP thread. */
@@ -137,6 +140,24 @@ public final class GraphEndpoints {
 
     void listBanChanges(Query query, Exchange exchange) {
         readPage(query, exchange, BAN_CHANGES, service::listBanChanges);
+    }
+
+    void findVersion(Query query, Exchange exchange) {
+        Consumer<Callback<VersionTime>> call;
+        if (query.hasParameter("time")) {
+            query.refuseCombination("time", "version");
+            long epochMillis = Times.parseTime("time", query.getString("time"));
+            call = callback -> service.findVersion(epochMillis, query.getTimeoutMillis(), callback);
+        } else {
+            ReadMode mode = query.getReadMode();
+            call = callback -> service.readTime(mode, query.getTimeoutMillis(), callback);
+        }
+        exchange.callService(
+                call,
+                result -> exchange.respondWithFields(1, json -> {
+                    json.writeNumberField("version", result.version());
+                    json.writeStringField("time", Times.formatTime(result.epochMillis()));
+                }));
     }
 
     void listHubs(Query query, Exchange exchange) {

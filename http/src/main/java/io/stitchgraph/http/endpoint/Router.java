@@ -34,6 +34,7 @@ public record Router(
             case SUBGRAPH -> graph.listEdges(query, exchange);
             case NEIGHBORS -> graph.listNeighbors(query, exchange);
             case BAN_CHANGES -> graph.listBanChanges(query, exchange);
+            case VERSION -> graph.findVersion(query, exchange);
             case HUBS -> graph.listHubs(query, exchange);
             case EXPORT -> graph.exportGraph(query, exchange);
             case STATUS -> operator.getStatus(exchange);

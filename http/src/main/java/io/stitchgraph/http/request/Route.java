@@ -30,6 +30,7 @@ public enum Route {
     SUBGRAPH("GET", "/v1/subgraph", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     NEIGHBORS("GET", "/v1/neighbors", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     BAN_CHANGES("GET", "/v1/ban-changes", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
+    VERSION("GET", "/v1/version", Role.READ, "time", "version"),
     HUBS("GET", "/v1/hubs", Role.READ, "limit", "order", "version", "maxLagMillis"),
     EXPORT("GET", "/v1/export", Role.READ, "content", "shard", "version"),
     STATUS("GET", "/v1/status", Role.READ),

@@ -85,7 +85,10 @@ async function loadView(state, isTyped, signal) {
   renderControls(readState());
   const limits = parseLimits(state);
   const readComponent = (parameters) => callApi("component", { node: key, ...parameters }, { signal });
-  const component = await readComponent(state.version === undefined ? {} : { version: state.version });
+  const pinned = state.version === undefined ? {} : { version: await resolveVersion(state.version, signal) };
+  signal.throwIfAborted();
+  updateState(pinned);
+  const component = await readComponent(pinned);
   // A pinned read works while the root has no majority, so it must not depend on a fresh one.
   const latestVersion = state.version === undefined ? component.version : await readKnownVersion(signal);
   signal.throwIfAborted();
@@ -93,6 +96,13 @@ async function loadView(state, isTyped, signal) {
   renderSummary(latestVersion, otherKey);
   getElement("selection").hidden = true;
   await Promise.all([showMembers(view, selectNode), showGraph(view)]);
+}
+
+/** text is a version, a time with an offset, or a date, which stands for its start in UTC. */
+async function resolveVersion(text, signal) {
+  if (!/^\d{4}-/.test(text)) return text;
+  const time = text.includes(":") ? text : `${text}T00:00:00Z`;
+  return (await callApi("version", { time }, { signal })).version;
 }
 
 async function readKnownVersion(signal) {
@@ -257,7 +267,7 @@ function handleSubmit(id, handler) {
 }
 
 handleSubmit("search", () => navigateTo(formatNodeLink(getElement("search-key").value), true));
-handleSubmit("version-form", () => navigateTo(formatLink({ version: getElement("version").value })));
+handleSubmit("version-form", () => navigateTo(formatLink({ version: getElement("version").value.trim() })));
 handleSubmit("limits", () =>
   navigateTo(formatLink({ maxHops: getElement("max-hops").value, maxDegree: getElement("max-degree").value })),
 );

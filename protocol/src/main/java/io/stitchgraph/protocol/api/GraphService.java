@@ -52,6 +52,12 @@ public interface GraphService {
     /** Lists the bans and unbans that have changed one node's state, oldest first. */
     void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanChange>> callback);
 
+    /** Finds the newest version that was committed by epochMillis, which must not be in the future. */
+    void findVersion(long epochMillis, long timeoutMillis, Callback<VersionTime> callback);
+
+    /** Reads the time of the version that mode selects. */
+    void readTime(ReadMode mode, long timeoutMillis, Callback<VersionTime> callback);
+
     /** Reads the first limit nodes in order. It needs every shard. */
     void readHubs(Hubs.Order order, int limit, ReadMode mode, long timeoutMillis, Callback<Hubs> callback);
 

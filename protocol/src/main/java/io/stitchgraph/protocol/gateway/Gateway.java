@@ -28,6 +28,7 @@ import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.api.VersionTime;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.RoutingWatch;
@@ -47,6 +48,7 @@ import io.stitchgraph.protocol.gateway.read.PointRead;
 import io.stitchgraph.protocol.gateway.read.Read;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.gateway.read.SummaryRead;
+import io.stitchgraph.protocol.gateway.read.TimeReads;
 import io.stitchgraph.protocol.gateway.read.VersionCheck;
 import io.stitchgraph.protocol.gateway.search.Searches;
 import io.stitchgraph.protocol.gateway.upload.OperationCalls;
@@ -280,6 +282,24 @@ public final class Gateway implements GraphService {
     @Override
     public void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanChange>> callback) {
         startPage(GroupRequest.Scan.Kind.NODE_BAN_CHANGES, start, limit, BanChange::decode, timeoutMillis, callback);
+    }
+
+    @Override
+    public void findVersion(long epochMillis, long timeoutMillis, Callback<VersionTime> callback) {
+        batchReads.startRequest(
+                TimeReads.createVersionRead(services, epochMillis, callback),
+                Admission.REQUEST_COST,
+                MAX_READ_COST,
+                timeoutMillis);
+    }
+
+    @Override
+    public void readTime(ReadMode mode, long timeoutMillis, Callback<VersionTime> callback) {
+        batchReads.startRequest(
+                TimeReads.createTimeRead(services, mode, callback),
+                Admission.REQUEST_COST,
+                MAX_READ_COST,
+                timeoutMillis);
     }
 
     @Override

@@ -24,6 +24,7 @@ public sealed interface GroupRequest extends Message
                 GroupRequest.ManageOperations,
                 GroupRequest.Probe,
                 Shipment,
+                TimeRequest,
                 NeighborhoodRequest,
                 BanGroupRequest,
                 StageRequest {

@@ -19,6 +19,7 @@ public sealed interface MonitorMessage extends Message {
      * One server's state.
      *
      * @param reportId differs between the reports of one server, so that a forwarded copy can be recognized
+     * @param epochMillis the server's wall clock
      * @param isReady false while the server warms up or drains, has a stalled disk, or has stopped its replicas for lack of room
      * @param isIdle whether the server has had no calls or new versions for a while
      * @param hasChecks whether its gateway has served several checks since its previous report
@@ -29,6 +30,7 @@ public sealed interface MonitorMessage extends Message {
     record Report(
             int serverId,
             long reportId,
+            long epochMillis,
             long placementEpoch,
             Capacity capacity,
             boolean isReady,
@@ -43,6 +45,7 @@ public sealed interface MonitorMessage extends Message {
         static Report decode(ByteReader reader) {
             return new Report(
                     reader.readVarint32(),
+                    reader.readLong(),
                     reader.readLong(),
                     reader.readVarint(),
                     Capacity.decode(reader),
@@ -62,7 +65,10 @@ public sealed interface MonitorMessage extends Message {
         }
 
         void encode(ByteWriter writer) {
-            capacity.encode(writer.writeVarint(serverId).writeLong(reportId).writeVarint(placementEpoch));
+            capacity.encode(writer.writeVarint(serverId)
+                    .writeLong(reportId)
+                    .writeLong(epochMillis)
+                    .writeVarint(placementEpoch));
             writer.writeBoolean(isReady)
                     .writeBoolean(isDiskStalled)
                     .writeBoolean(isDiverged)

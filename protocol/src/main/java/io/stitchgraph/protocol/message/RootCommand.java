@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.VersionTime;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationChange;
@@ -177,6 +178,23 @@ public sealed interface RootCommand extends Message {
         }
     }
 
+    /**
+     * Dates its entry and earlier ones. It makes no version.
+     *
+     * @param appendMillis the cluster's clock when the entry was appended
+     * @param commitTimes ascending; an earlier entry may have had some of them
+     */
+    record RecordTimes(long appendMillis, List<VersionTime> commitTimes) implements RootCommand {
+        static RecordTimes decode(ByteReader reader) {
+            return new RecordTimes(reader.readVarint(), reader.readList(VersionTime::decode));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(appendMillis).writeList(commitTimes, VersionTime::encode);
+        }
+    }
+
     /** A command that changes the {@code ClusterMetadata}. It takes effect before the reports of its entry. */
     sealed interface MetadataCommand extends RootCommand {}
 
@@ -259,7 +277,7 @@ public sealed interface RootCommand extends Message {
         }
     }
 
-    /** A step of a label stage, which may make a version. It is the only command of its entry. */
+    /** A step of a label stage, which may make a version. Its entry has no other command but {@link RecordTimes}. */
     record ChangeStage(StageRequest.ForRoot step) implements RootCommand {
         static ChangeStage decode(ByteReader reader) {
             return new ChangeStage(MessageCodec.decode(reader, StageRequest.ForRoot.class));

@@ -124,6 +124,7 @@ public final class ServerMonitor {
                         reportSoon();
                     }
                 }
+                updateClock();
                 ClusterHealth current = findSummary();
                 if (current != null && current.excludedServers().revision() != excludedServers.revision()) {
                     updateView();
@@ -260,6 +261,7 @@ public final class ServerMonitor {
         var report = new Report(
                 context.serverId(),
                 nowNanos,
+                context.platform().epochMillis().getAsLong(),
                 context.view().getPlacement().epoch(),
                 capacity,
                 context.view().isReady()
@@ -279,6 +281,7 @@ public final class ServerMonitor {
                         .toList());
         reportedCheckCount = checkCount;
         table.addReport(new AgedReport(report, 0), nowNanos);
+        updateClock();
         updateSummary();
         updateView();
         moveRootLeadership();
@@ -289,6 +292,13 @@ public final class ServerMonitor {
         if (root != null && current != null && isSummaryNew) {
             context.view().setServerReports(getRecentReports());
             root.updatePlacement(placement -> replacer.planNextPlacement(placement, current, getRecentReports()));
+        }
+    }
+
+    private void updateClock() {
+        RootReplica root = rootReplica.get();
+        if (root != null) {
+            root.updateClock(() -> table.readClocks(listServers(), context.getNanoTime()));
         }
     }
 

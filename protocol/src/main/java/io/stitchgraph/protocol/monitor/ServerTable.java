@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -90,6 +91,14 @@ final class ServerTable {
             }
         }
         return reports;
+    }
+
+    /** Returns what the wall clock of each server that is not overdue shows now, in epoch milliseconds. */
+    long[] readClocks(List<ServerAddress> servers, long nowNanos) {
+        return getRecentReports(servers, nowNanos).values().stream()
+                .mapToLong(report -> report.epochMillis()
+                        + getAgeMillis(Objects.requireNonNull(entries.get(report.serverId())), nowNanos))
+                .toArray();
     }
 
     /**

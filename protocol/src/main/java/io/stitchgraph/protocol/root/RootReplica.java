@@ -24,6 +24,7 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.message.TimeRequest;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.metadata.RecoveryEpochs;
 import io.stitchgraph.protocol.metadata.VersionGap;
@@ -47,6 +48,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -296,6 +298,23 @@ public final class RootReplica implements StateMachine {
             caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
         } else {
             currentLeader.getPlacementChanger().changePlacement(caller, change);
+        }
+    }
+
+    public void convertTimes(Caller caller, TimeRequest request) {
+        RootLeader currentLeader = getLeader();
+        if (currentLeader == null) {
+            caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+        } else {
+            currentLeader.getTimes().handleCall(caller, request);
+        }
+    }
+
+    /** If this replica leads, takes what the clock of each server shows now, in epoch milliseconds. */
+    public void updateClock(Supplier<long[]> readClocks) {
+        RootLeader currentLeader = getLeader();
+        if (currentLeader != null) {
+            currentLeader.getTimes().handleClockReadings(readClocks.get());
         }
     }
 

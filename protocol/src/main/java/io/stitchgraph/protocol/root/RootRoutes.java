@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.message.TimeRequest;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -63,6 +64,7 @@ public final class RootRoutes {
         addCallHandler(
                 GroupRequest.ManageOperations.class,
                 (root, caller, call) -> root.manageOperations(caller, call.request()));
+        addCallHandler(TimeRequest.class, RootReplica::convertTimes);
         addCallHandler(StageRequest.ForRoot.class, RootReplica::changeStage);
     }
 

@@ -24,6 +24,7 @@ import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.message.TimeRequest;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
@@ -305,8 +306,10 @@ public final class ShardReplica implements StateMachine {
             case BanGroupRequest write -> runAsLeader(caller, leader -> leader.handleBans(caller, write));
             case Shipment shipment -> runAsLeader(caller, leader -> leader.handleShipment(caller, shipment));
             case GroupRequest.Probe probe -> runAsLeader(caller, leader -> leader.handleProbe(caller, probe));
-            case GroupRequest.ChangePlacement _, GroupRequest.ChangeRestore _, GroupRequest.ManageOperations _ ->
-                caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
+            case GroupRequest.ChangePlacement _,
+                    GroupRequest.ChangeRestore _,
+                    GroupRequest.ManageOperations _,
+                    TimeRequest _ -> caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         }
     }
 

@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.api.VersionTime;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.RecoveryEpochs;
 import io.stitchgraph.protocol.metadata.VersionGap;
@@ -144,6 +145,9 @@ class MessageCodecTest {
             new ReleaseMessage.Query(1),
             new ReleaseMessage.Grant(1, new LogPosition(4, 5)),
             new RootCommand.StartIdEpochs(7),
+            new RootCommand.RecordTimes(9, List.of(new VersionTime(7, 8))),
+            new TimeRequest.FindVersion(1, -2),
+            new TimeRequest.FindTimes(List.of(3L, 4L)),
             new StreamMessage.Metadata(
                     1L << 46,
                     ClusterMetadata.EMPTY
@@ -153,6 +157,7 @@ class MessageCodecTest {
                     new MonitorMessage.Report(
                             1,
                             -2,
+                            16,
                             3,
                             new Capacity(4, 5, 6, 7, null),
                             false,

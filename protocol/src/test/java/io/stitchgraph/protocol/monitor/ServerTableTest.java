@@ -41,6 +41,7 @@ class ServerTableTest {
                     id,
                     nowNanos,
                     0,
+                    0,
                     new Capacity(1, 1, 0, 0, null),
                     true,
                     false,

@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.message.TimeRequest;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -60,6 +61,7 @@ public final class Dispatcher implements GroupCaller {
             isForLeader = hasEdges(request.groupRequest())
                     || request.groupRequest() instanceof BanGroupRequest
                     || request.groupRequest() instanceof StageRequest
+                    || request.groupRequest() instanceof TimeRequest
                     || request.groupRequest() instanceof GroupRequest.ChangeRestore
                     || request.groupRequest() instanceof GroupRequest.ManageOperations
                     || request.groupRequest() instanceof GroupRequest.ChangePlacement;

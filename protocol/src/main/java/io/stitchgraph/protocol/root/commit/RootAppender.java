@@ -29,6 +29,7 @@ final class RootAppender {
 
     private final ServerContext context;
     private final Replica replica;
+    private final VersionTimes times;
     private final long term;
     private final EntryPipeline pipeline;
     private final CoalescingTask appendTask;
@@ -38,7 +39,8 @@ final class RootAppender {
     private long queuedBytes;
     private long lastAppendNanos;
 
-    RootAppender(ServerContext context, Replica replica) {
+    RootAppender(ServerContext context, Replica replica, VersionTimes times) {
+        this.times = times;
         this.context = context;
         this.replica = replica;
         term = replica.getTerm();
@@ -59,6 +61,10 @@ final class RootAppender {
         queue.addLast(command);
         queuedBytes += estimateByteCount(command);
         appendTask.runSoon();
+    }
+
+    boolean isIdle() {
+        return queue.isEmpty() && pipeline.getEntryCount() == 0;
     }
 
     /** Called for each entry that this appender appended. */
@@ -107,6 +113,10 @@ final class RootAppender {
             if (entryBuffer.getLength() >= MAX_ENTRY_BYTES && !(command instanceof RootCommand.SetRestore)) {
                 break;
             }
+        }
+        RootCommand.RecordTimes timesCommand = times.createCommand();
+        if (timesCommand != null) {
+            MessageCodec.encode(timesCommand, entryBuffer);
         }
         if (replica.appendEntry(entryBuffer.toByteArray()) == Replica.NOT_APPENDED) {
             appendTask.runWithin(APPEND_RETRY_NANOS);

@@ -25,6 +25,7 @@ import io.stitchgraph.protocol.root.state.RootState;
 import io.stitchgraph.protocol.root.state.ShardBacklog;
 import io.stitchgraph.replication.Replica;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The root's leader for one term. It passes the reports that continue each shard's cut to the {@link RootAppender}. After
@@ -38,6 +39,7 @@ public final class RootLeader {
     private final RootState state;
     private final Publisher publisher;
     private final RootAppender appender;
+    private final VersionTimes times;
     private final VersionPublisher versions;
     private final PlacementChanger placements;
     private final OverviewPublisher overviews;
@@ -57,7 +59,8 @@ public final class RootLeader {
         this.publisher = publisher;
         overviews = new OverviewPublisher(context, publisher);
         term = replica.getTerm();
-        appender = new RootAppender(context, replica);
+        times = new VersionTimes(context, state);
+        appender = new RootAppender(context, replica, times);
         versions = new VersionPublisher(context, state, publisher, term);
         placements = new PlacementChanger(context, state, appender);
         restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
@@ -107,6 +110,10 @@ public final class RootLeader {
             stages.endPause();
         }
         appender.enqueueCommand(command);
+    }
+
+    public VersionTimes getTimes() {
+        return times;
     }
 
     public PlacementChanger getPlacementChanger() {
@@ -213,6 +220,7 @@ public final class RootLeader {
     public void handleApplied(RootState.Changes changes) {
         appender.handleApplied();
         versions.publishChanges(changes);
+        times.handleApplied(changes);
         restores.answerAppliedSteps();
         placements.answerAppliedChanges();
         if (operations.handleApplied(changes.operationChangeCount())) {
@@ -238,6 +246,9 @@ public final class RootLeader {
         placements.adoptNewerPlacement();
         placements.notifyMoveTargets();
         stages.dropDeadStage();
+        if (appender.isIdle() && times.needsEntry()) {
+            Optional.ofNullable(times.createCommand()).ifPresent(this::enqueueCommand);
+        }
         operations.superviseOperations();
         maintenance.runAligned(MAINTENANCE_NANOS);
     }

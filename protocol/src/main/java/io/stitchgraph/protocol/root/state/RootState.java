@@ -55,7 +55,8 @@ public final class RootState {
             Placement placement,
             long version,
             MetadataState metadata,
-            ShippingTable shipping) {}
+            ShippingTable shipping,
+            TimeState times) {}
 
     private record StitchedEntry(EntryStitcher.Result result, StitchResult effects) {}
 
@@ -67,6 +68,7 @@ public final class RootState {
     private final List<ShardBacklog> backlogs;
     private final MetadataState metadata;
     private final ShippingTable shipping;
+    private final TimeState times;
     private final ArrayDeque<VersionBuffer> idleBuffers = new ArrayDeque<>();
     private Placement placement;
     private long version;
@@ -83,6 +85,7 @@ public final class RootState {
         backlogs = stored.backlogs();
         metadata = stored.metadata();
         shipping = stored.shipping();
+        times = stored.times();
         placement = stored.placement();
         version = stored.version();
         entryStitcher = new EntryStitcher(
@@ -110,6 +113,10 @@ public final class RootState {
 
     public ShippingTable getShipping() {
         return shipping;
+    }
+
+    public TimeState getTimes() {
+        return times;
     }
 
     public long getVersion() {
@@ -241,6 +248,7 @@ public final class RootState {
                 case RootCommand.ShardProgress progress ->
                     getBacklog(progress.shardId()).trim(progress.retainedVersion(), progress.loggedCutIndex());
                 case RootCommand.ShippingProgress progress -> shipping.applyProgress(progress);
+                case RootCommand.RecordTimes record -> times.applyCommand(record, previousVersion, version);
                 case RootCommand.SetPlacement change -> placement = change.placement();
                 case RootCommand.ChangeOperation _ -> operationChangeCount++;
                 case RootCommand.MetadataCommand _, RootCommand.ChangeStage _, RootCommand.RequestShipping _ -> {}

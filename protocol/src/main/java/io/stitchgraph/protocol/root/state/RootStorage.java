@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * event loop, and all file access on one serial worker.
  */
 public final class RootStorage {
-    /** Format 1 has no {@link ShippingTable}. */
+    /** Format 1 has no {@link ShippingTable} and no {@link TimeState}. */
     private static final int FORMAT_VERSION = 2;
 
     private static final int GAPS_FORMAT_VERSION = 1;
@@ -95,6 +95,7 @@ public final class RootStorage {
         var metadata = new ByteWriter();
         state.getShipping().encode(metadata);
         state.encodeMetadata(metadata);
+        TimeState times = state.getTimes().copy();
         long uniqueId = context.platform().random().nextLong();
         return (target, onDurable) -> context.runOnWorker(
                 worker,
@@ -109,6 +110,7 @@ public final class RootStorage {
                         }
                         backlogs.get(shardId).encode(part);
                         if (shardId == backlogs.size() - 1) {
+                            times.encode(part);
                             part.writeRaw(metadata.getArray(), 0, metadata.getLength());
                         }
                     });
@@ -170,7 +172,8 @@ public final class RootStorage {
                 foundingPlacement,
                 0,
                 new MetadataState(List.of(), 0, stitcher.copyLabelSequences()),
-                ShippingTable.create(backlogs));
+                ShippingTable.create(backlogs),
+                new TimeState());
     }
 
     private RootState.Stored readState(Directory checkpoint) {
@@ -179,6 +182,7 @@ public final class RootStorage {
         long version = reader.readVarint();
         Placement placement = Placement.decode(reader);
         List<ShardBacklog> backlogs = reader.readList(ShardBacklog::decode);
+        TimeState times = content.formatVersion() > 1 ? TimeState.decode(reader) : new TimeState();
         ShippingTable shipping =
                 content.formatVersion() > 1 ? ShippingTable.decode(reader) : ShippingTable.create(backlogs);
         for (String name : listSpillFileNames(backlogs)) {
@@ -193,7 +197,8 @@ public final class RootStorage {
                 settings.heavyThreshold(),
                 context.platform().memory());
         if (reader.hasRemaining()) {
-            return new RootState.Stored(stitcher, backlogs, placement, version, MetadataState.decode(reader), shipping);
+            return new RootState.Stored(
+                    stitcher, backlogs, placement, version, MetadataState.decode(reader), shipping, times);
         }
         List<VersionGap> gaps = version < FIRST_GAP_VERSION
                 ? List.of()
@@ -205,7 +210,8 @@ public final class RootStorage {
                 placement,
                 version,
                 new MetadataState(gaps, version, stitcher.copyLabelSequences()),
-                shipping);
+                shipping,
+                times);
     }
 
     private Map<Integer, ShardBacklog.SpillFile> spillLargeBacklogs(List<ShardBacklog> backlogs, long uniqueId) {

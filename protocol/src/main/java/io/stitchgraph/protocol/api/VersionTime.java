@@ -1,0 +1,15 @@
+package io.stitchgraph.protocol.api;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+
+/** A version, and a time by which it had been committed. */
+public record VersionTime(long version, long epochMillis) {
+    public static VersionTime decode(ByteReader reader) {
+        return new VersionTime(reader.readVarint(), reader.readVarint());
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeVarint(version).writeVarint(epochMillis);
+    }
+}
