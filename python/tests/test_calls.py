@@ -4,6 +4,8 @@ import asyncio
 import itertools
 import os
 import pickle
+import time
+from datetime import datetime, timezone
 import re
 import subprocess
 import sys
@@ -75,6 +77,22 @@ def test_unban_lifts_only_earlier_bans(client, create_key):
     assert client.read_component(node).banned
     client.unban_nodes([node])
     assert not client.read_component(node).banned
+
+
+def test_path_has_the_reason_of_the_ban_at_a_time(client, create_key):
+    node = create_key("account")
+    client.ban_nodes([node], reason="chargeback", reference="CASE-1")
+    time.sleep(0.15)
+    between = datetime.now(timezone.utc)
+    time.sleep(0.15)
+    client.ban_nodes([node], reason="ring")
+
+    path = client.find_path([node], version=client.find_version(between))
+
+    assert (path.reason, path.reference) == ("chargeback", "CASE-1")
+    assert client.find_path([node]).reason == "ring"
+    with pytest.raises(StitchgraphError, match="reason"):
+        client.ban_nodes([node], reason="x" * 257)
 
 
 def test_invalid_keys_are_refused_or_skipped(client, create_key):

@@ -3,6 +3,7 @@
 import asyncio
 import uuid
 from collections.abc import Iterable, Sequence
+from datetime import datetime
 
 from stitchgraph import _codec as codec
 from stitchgraph._call import Call
@@ -66,20 +67,39 @@ class AsyncClient:
         return WriteResult(result.version, components, list(result.skipped_edges))
 
     async def ban_nodes(
-        self, nodes: Iterable[str], *, based_on_version: int | None = None, timeout_seconds: float | None = None
+        self,
+        nodes: Iterable[str],
+        *,
+        reason: str | None = None,
+        reference: str | None = None,
+        based_on_version: int | None = None,
+        timeout_seconds: float | None = None,
     ) -> int:
         """Bans `nodes`, and returns the version. A node that was unbanned after `based_on_version` is skipped."""
-        return await self._change_bans(nodes, True, based_on_version, timeout_seconds)
+        write = codec.encode_ban_write(nodes, True, reason, reference)
+        return await self._change_bans(write, based_on_version, timeout_seconds)
 
     async def unban_nodes(
-        self, nodes: Iterable[str], *, based_on_version: int | None = None, timeout_seconds: float | None = None
+        self,
+        nodes: Iterable[str],
+        *,
+        reason: str | None = None,
+        reference: str | None = None,
+        based_on_version: int | None = None,
+        timeout_seconds: float | None = None,
     ) -> int:
         """Unbans `nodes`, and returns the version. A node that was banned after `based_on_version` is skipped."""
-        return await self._change_bans(nodes, False, based_on_version, timeout_seconds)
+        write = codec.encode_ban_write(nodes, False, reason, reference)
+        return await self._change_bans(write, based_on_version, timeout_seconds)
 
     async def read_version(self, *, timeout_seconds: float | None = None) -> int:
         """Returns a version that contains every write that was acknowledged before this call."""
         return (await self.read_components([], timeout_seconds=timeout_seconds)).version
+
+    async def find_version(self, time: datetime, *, timeout_seconds: float | None = None) -> int:
+        """Returns the newest version that was committed by `time`, which must have a time zone."""
+        request = schema.Request(find_version=schema.FindVersion(epoch_millis=codec.encode_time(time)))
+        return (await self._execute(request, "version_time", timeout_seconds)).version_time.version
 
     async def read_connected(
         self,
@@ -141,16 +161,14 @@ class AsyncClient:
         return codec.decode_path_result(response.path_result)
 
     async def _change_bans(
-        self, nodes: Iterable[str], banned: bool, based_on_version: int | None, timeout_seconds: float | None
+        self, write: schema.WriteBans, based_on_version: int | None, timeout_seconds: float | None
     ) -> int:
         """All attempts have one version and idempotency key, so a late copy cannot undo a newer decision."""
-        keys = list(map(codec.encode_key, codec.list_keys("nodes", nodes)))
         deadline = self._compute_deadline(timeout_seconds)
         if based_on_version is None:
             based_on_version = await self.read_version(timeout_seconds=timeout_seconds)
-        write = schema.WriteBans(
-            nodes=keys, banned=banned, based_on_version=based_on_version, idempotency_key=str(uuid.uuid4())
-        )
+        write.based_on_version = based_on_version
+        write.idempotency_key = str(uuid.uuid4())
         result = (await self._execute_until(schema.Request(write_bans=write), "bans_written", deadline)).bans_written
         if result.skipped_nodes:
             raise SkippedNodesError(

@@ -37,6 +37,7 @@ class Client:
     ban_nodes = _make_blocking(AsyncClient.ban_nodes)
     unban_nodes = _make_blocking(AsyncClient.unban_nodes)
     read_version = _make_blocking(AsyncClient.read_version)
+    find_version = _make_blocking(AsyncClient.find_version)
     read_connected = _make_blocking(AsyncClient.read_connected)
     read_components = _make_blocking(AsyncClient.read_components)
     read_component = _make_blocking(AsyncClient.read_component)

@@ -1,6 +1,7 @@
 """Converts between the model and the messages of the stream."""
 
 from collections.abc import Iterable, Sequence
+from datetime import datetime, timedelta, timezone
 from typing import Any
 
 from stitchgraph._errors import StitchgraphError
@@ -30,6 +31,17 @@ def encode_edge(edge: EdgeTuple) -> schema.Edge:
         raise TypeError(f"edge={edge!r} must be (source, target) or (source, target, type)")
     source, target, edge_type = Edge(*edge)
     return schema.Edge(source=encode_key(source), target=encode_key(target), type=encode_key(edge_type))
+
+
+def encode_ban_write(nodes: Iterable[str], banned: bool, reason: str | None, reference: str | None) -> schema.WriteBans:
+    keys = map(encode_key, list_keys("nodes", nodes))
+    return schema.WriteBans(nodes=keys, banned=banned, reason=encode_key(reason), reference=encode_key(reference))
+
+
+def encode_time(time: datetime) -> int:
+    if time.utcoffset() is None:
+        raise ValueError(f"time={time} must have a time zone")
+    return (time - datetime.fromtimestamp(0, timezone.utc)) // timedelta(milliseconds=1)
 
 
 def encode_read_mode(max_lag_millis: int | None, version: int | None) -> schema.ReadMode:
@@ -85,6 +97,8 @@ def _decode_path_fields(path: schema.Path) -> dict[str, Any]:
         "nodes": decode_keys(path.nodes),
         "edges": list(map(_decode_path_edge, path.edges)),
         "skipped_hub_count": path.skipped_hub_count,
+        "reason": path.reason or None,
+        "reference": path.reference or None,
     }
 
 

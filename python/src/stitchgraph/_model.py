@@ -1,7 +1,7 @@
 """The arguments and results of calls."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from stitchgraph._errors import StitchgraphError
@@ -36,12 +36,17 @@ class PathEdge(NamedTuple):
 
 @dataclass(frozen=True)
 class Path:
-    """A shortest path, or with `found` False the proof that there is none. Its truth value is `found`."""
+    """A shortest path, or with `found` False the proof that there is none. Its truth value is `found`.
+
+    `reason` and `reference` are those of the ban at the end of a path without a target.
+    """
 
     found: bool
     nodes: Sequence[str]
     edges: Sequence[PathEdge]
     skipped_hub_count: int
+    reason: str | None = field(default=None, kw_only=True)
+    reference: str | None = field(default=None, kw_only=True)
 
     def __bool__(self) -> bool:
         return self.found

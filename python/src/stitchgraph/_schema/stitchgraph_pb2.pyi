@@ -75,6 +75,12 @@ class FindPath(_message.Message):
     target: bytes
     def __init__(self, nodes: _Optional[_Iterable[bytes]] = ..., target: _Optional[bytes] = ..., limits: _Optional[_Union[SearchLimits, _Mapping]] = ..., mode: _Optional[_Union[ReadMode, _Mapping]] = ...) -> None: ...
 
+class FindVersion(_message.Message):
+    __slots__ = ["epoch_millis"]
+    EPOCH_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    epoch_millis: int
+    def __init__(self, epoch_millis: _Optional[int] = ...) -> None: ...
+
 class NearestBan(_message.Message):
     __slots__ = ["edge_version", "error", "lag_millis", "path"]
     EDGE_VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -110,16 +116,20 @@ class NodeState(_message.Message):
     def __init__(self, component_id: _Optional[str] = ..., banned: bool = ..., size: _Optional[int] = ..., banned_count: _Optional[int] = ..., nearest_ban: _Optional[_Union[NearestBan, _Mapping]] = ...) -> None: ...
 
 class Path(_message.Message):
-    __slots__ = ["edges", "found", "nodes", "skipped_hub_count"]
+    __slots__ = ["edges", "found", "nodes", "reason", "reference", "skipped_hub_count"]
     EDGES_FIELD_NUMBER: _ClassVar[int]
     FOUND_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    REFERENCE_FIELD_NUMBER: _ClassVar[int]
     SKIPPED_HUB_COUNT_FIELD_NUMBER: _ClassVar[int]
     edges: _containers.RepeatedCompositeFieldContainer[PathEdge]
     found: bool
     nodes: _containers.RepeatedScalarFieldContainer[bytes]
+    reason: str
+    reference: str
     skipped_hub_count: int
-    def __init__(self, found: bool = ..., nodes: _Optional[_Iterable[bytes]] = ..., edges: _Optional[_Iterable[_Union[PathEdge, _Mapping]]] = ..., skipped_hub_count: _Optional[int] = ...) -> None: ...
+    def __init__(self, found: bool = ..., nodes: _Optional[_Iterable[bytes]] = ..., edges: _Optional[_Iterable[_Union[PathEdge, _Mapping]]] = ..., skipped_hub_count: _Optional[int] = ..., reason: _Optional[str] = ..., reference: _Optional[str] = ...) -> None: ...
 
 class PathEdge(_message.Message):
     __slots__ = ["source", "target", "type", "version"]
@@ -170,8 +180,9 @@ class ReadMode(_message.Message):
     def __init__(self, max_lag_millis: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ["find_path", "id", "read_components", "read_connected", "request_id", "timeout_millis", "write_bans", "write_edges"]
+    __slots__ = ["find_path", "find_version", "id", "read_components", "read_connected", "request_id", "timeout_millis", "write_bans", "write_edges"]
     FIND_PATH_FIELD_NUMBER: _ClassVar[int]
+    FIND_VERSION_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     READ_COMPONENTS_FIELD_NUMBER: _ClassVar[int]
     READ_CONNECTED_FIELD_NUMBER: _ClassVar[int]
@@ -180,6 +191,7 @@ class Request(_message.Message):
     WRITE_BANS_FIELD_NUMBER: _ClassVar[int]
     WRITE_EDGES_FIELD_NUMBER: _ClassVar[int]
     find_path: FindPath
+    find_version: FindVersion
     id: int
     read_components: ReadComponents
     read_connected: ReadConnected
@@ -187,10 +199,10 @@ class Request(_message.Message):
     timeout_millis: int
     write_bans: WriteBans
     write_edges: WriteEdges
-    def __init__(self, id: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., request_id: _Optional[str] = ..., write_edges: _Optional[_Union[WriteEdges, _Mapping]] = ..., write_bans: _Optional[_Union[WriteBans, _Mapping]] = ..., read_connected: _Optional[_Union[ReadConnected, _Mapping]] = ..., read_components: _Optional[_Union[ReadComponents, _Mapping]] = ..., find_path: _Optional[_Union[FindPath, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., request_id: _Optional[str] = ..., write_edges: _Optional[_Union[WriteEdges, _Mapping]] = ..., write_bans: _Optional[_Union[WriteBans, _Mapping]] = ..., read_connected: _Optional[_Union[ReadConnected, _Mapping]] = ..., read_components: _Optional[_Union[ReadComponents, _Mapping]] = ..., find_path: _Optional[_Union[FindPath, _Mapping]] = ..., find_version: _Optional[_Union[FindVersion, _Mapping]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ["bans_written", "components", "connected", "edges_written", "error", "id", "path_result", "routing"]
+    __slots__ = ["bans_written", "components", "connected", "edges_written", "error", "id", "path_result", "routing", "version_time"]
     BANS_WRITTEN_FIELD_NUMBER: _ClassVar[int]
     COMPONENTS_FIELD_NUMBER: _ClassVar[int]
     CONNECTED_FIELD_NUMBER: _ClassVar[int]
@@ -199,6 +211,7 @@ class Response(_message.Message):
     ID_FIELD_NUMBER: _ClassVar[int]
     PATH_RESULT_FIELD_NUMBER: _ClassVar[int]
     ROUTING_FIELD_NUMBER: _ClassVar[int]
+    VERSION_TIME_FIELD_NUMBER: _ClassVar[int]
     bans_written: BansWritten
     components: Components
     connected: Connected
@@ -207,7 +220,8 @@ class Response(_message.Message):
     id: int
     path_result: PathResult
     routing: Routing
-    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., edges_written: _Optional[_Union[EdgesWritten, _Mapping]] = ..., bans_written: _Optional[_Union[BansWritten, _Mapping]] = ..., connected: _Optional[_Union[Connected, _Mapping]] = ..., components: _Optional[_Union[Components, _Mapping]] = ..., routing: _Optional[_Union[Routing, _Mapping]] = ..., path_result: _Optional[_Union[PathResult, _Mapping]] = ...) -> None: ...
+    version_time: VersionTime
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., edges_written: _Optional[_Union[EdgesWritten, _Mapping]] = ..., bans_written: _Optional[_Union[BansWritten, _Mapping]] = ..., connected: _Optional[_Union[Connected, _Mapping]] = ..., components: _Optional[_Union[Components, _Mapping]] = ..., routing: _Optional[_Union[Routing, _Mapping]] = ..., path_result: _Optional[_Union[PathResult, _Mapping]] = ..., version_time: _Optional[_Union[VersionTime, _Mapping]] = ...) -> None: ...
 
 class Routing(_message.Message):
     __slots__ = ["cluster_id", "hash_seed", "server_id", "servers", "shards"]
@@ -253,17 +267,29 @@ class SearchLimits(_message.Message):
     max_visited: int
     def __init__(self, max_hops: _Optional[int] = ..., max_degree: _Optional[int] = ..., edge_types: _Optional[_Iterable[bytes]] = ..., max_visited: _Optional[int] = ...) -> None: ...
 
+class VersionTime(_message.Message):
+    __slots__ = ["epoch_millis", "version"]
+    EPOCH_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    epoch_millis: int
+    version: int
+    def __init__(self, version: _Optional[int] = ..., epoch_millis: _Optional[int] = ...) -> None: ...
+
 class WriteBans(_message.Message):
-    __slots__ = ["banned", "based_on_version", "idempotency_key", "nodes"]
+    __slots__ = ["banned", "based_on_version", "idempotency_key", "nodes", "reason", "reference"]
     BANNED_FIELD_NUMBER: _ClassVar[int]
     BASED_ON_VERSION_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    REFERENCE_FIELD_NUMBER: _ClassVar[int]
     banned: bool
     based_on_version: int
     idempotency_key: str
     nodes: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, nodes: _Optional[_Iterable[bytes]] = ..., banned: bool = ..., based_on_version: _Optional[int] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+    reason: bytes
+    reference: bytes
+    def __init__(self, nodes: _Optional[_Iterable[bytes]] = ..., banned: bool = ..., based_on_version: _Optional[int] = ..., idempotency_key: _Optional[str] = ..., reason: _Optional[bytes] = ..., reference: _Optional[bytes] = ...) -> None: ...
 
 class WriteEdges(_message.Message):
     __slots__ = ["check", "edges", "nearest_ban", "skip_invalid", "skip_placeholders"]

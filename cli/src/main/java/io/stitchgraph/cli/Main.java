@@ -5,6 +5,7 @@ import io.stitchgraph.cli.cluster.ServerCommand;
 import io.stitchgraph.cli.importer.ImportCommand;
 import io.stitchgraph.cli.query.AuditCommand;
 import io.stitchgraph.cli.query.BanCommand;
+import io.stitchgraph.cli.query.BansCommand;
 import io.stitchgraph.cli.query.ComponentCommand;
 import io.stitchgraph.cli.query.ConnectedCommand;
 import io.stitchgraph.cli.query.ExportCommand;
@@ -99,6 +100,7 @@ public final class Main {
                 PathCommand.class,
                 BanCommand.Ban.class,
                 BanCommand.Unban.class,
+                BansCommand.class,
                 HubsCommand.class,
                 VersionCommand.class,
                 RemoveCommand.class,

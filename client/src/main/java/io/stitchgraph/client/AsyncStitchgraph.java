@@ -33,6 +33,11 @@ public interface AsyncStitchgraph {
 
     CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned, long basedOnVersion);
 
+    CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned, BanOptions options);
+
+    CompletableFuture<BanResult> changeBans(
+            List<String> nodes, boolean banned, long basedOnVersion, BanOptions options);
+
     CompletableFuture<Long> readVersion();
 
     CompletableFuture<ConnectedResult> readConnected(String first, String second, ReadMode mode);

@@ -108,19 +108,31 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
 
     @Override
     public CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned) {
+        return changeBans(nodes, banned, BanOptions.NONE);
+    }
+
+    @Override
+    public CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned, BanOptions options) {
         List<String> nodesCopy = copyKeys(nodes);
         long startNanos = System.nanoTime();
         return Futures.compose(
                 readVersion(),
                 version -> transport.send(
-                        new Operations.WriteBans(nodesCopy, banned, version, allowPlaceholders),
+                        new Operations.WriteBans(nodesCopy, banned, version, allowPlaceholders, options),
                         settings.subtractElapsedTime(System.nanoTime() - startNanos)));
     }
 
     @Override
     public CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned, long basedOnVersion) {
+        return changeBans(nodes, banned, basedOnVersion, BanOptions.NONE);
+    }
+
+    @Override
+    public CompletableFuture<BanResult> changeBans(
+            List<String> nodes, boolean banned, long basedOnVersion, BanOptions options) {
         return transport.send(
-                new Operations.WriteBans(copyKeys(nodes), banned, basedOnVersion, allowPlaceholders), settings);
+                new Operations.WriteBans(copyKeys(nodes), banned, basedOnVersion, allowPlaceholders, options),
+                settings);
     }
 
     @Override
@@ -282,6 +294,17 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return send(
                 Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/restore/add-blocks", body),
                 json -> json.getLong("version"));
+    }
+
+    public CompletableFuture<Page<BanEvent>> readBanPage(String node, int limit, ReadMode mode) {
+        return sendGet(
+                () -> appendReadMode("/v1/bans?node=" + encodeParameter(node) + "&limit=" + limit, mode),
+                ResponseDecoder::decodeBanPage);
+    }
+
+    public CompletableFuture<Page<BanEvent>> readNextBanPage(String cursor, int limit) {
+        return sendGet(
+                () -> "/v1/bans?cursor=" + encodeParameter(cursor) + "&limit=" + limit, ResponseDecoder::decodeBanPage);
     }
 
     public CompletableFuture<VersionTime> findVersion(Instant time) {

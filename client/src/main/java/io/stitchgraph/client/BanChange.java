@@ -1,4 +1,22 @@
 package io.stitchgraph.client;
 
-/** A ban, or the removal of one, that took effect at version. */
-public record BanChange(String node, boolean banned, long version) implements ExportRecord {}
+import org.jspecify.annotations.Nullable;
+
+/** A ban, or the removal of one, that took effect at version. It may also be a ban of a banned node, with another reason or reference. */
+public record BanChange(
+        String node,
+        boolean banned,
+        long version,
+        @Nullable String reason,
+        @Nullable String reference,
+        @Nullable String tokenName)
+        implements ExportRecord {
+    public BanChange(String node, boolean banned, long version) {
+        this(node, banned, version, null, null, null);
+    }
+
+    /** Returns the options with which another cluster records the same reason and reference. */
+    public BanOptions toOptions() {
+        return new BanOptions(reason, reference, null);
+    }
+}

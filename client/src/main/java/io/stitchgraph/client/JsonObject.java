@@ -54,6 +54,12 @@ final class JsonObject {
         return convert(name, fields.get(name), String.class);
     }
 
+    /** Returns a field that may be absent. */
+    @Nullable
+    String findString(String name) {
+        return hasValue(name) ? getString(name) : null;
+    }
+
     Instant getTime(String name) {
         try {
             return Instant.parse(getString(name));

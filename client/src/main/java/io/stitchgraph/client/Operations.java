@@ -24,6 +24,7 @@ import io.stitchgraph.client.Request.Kind;
 import io.stitchgraph.schema.ProtobufWriter;
 import io.stitchgraph.schema.Response;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -150,15 +151,27 @@ final class Operations {
 
     /** With basedOnVersion a late copy cannot undo a newer decision, and with idempotencyKey it is no decision itself. */
     record WriteBans(
-            List<String> nodes, boolean banned, long basedOnVersion, boolean allowPlaceholders, String idempotencyKey)
+            List<String> nodes,
+            boolean banned,
+            long basedOnVersion,
+            boolean allowPlaceholders,
+            BanOptions options,
+            String idempotencyKey)
             implements StreamOperation<BanResult> {
-        WriteBans(List<String> nodes, boolean banned, long basedOnVersion, boolean allowPlaceholders) {
+        WriteBans(
+                List<String> nodes,
+                boolean banned,
+                long basedOnVersion,
+                boolean allowPlaceholders,
+                BanOptions options) {
             this(
                     nodes,
                     banned,
                     basedOnVersion,
                     allowPlaceholders,
-                    UUID.randomUUID().toString());
+                    options,
+                    Objects.requireNonNullElseGet(
+                            options.idempotencyKey(), () -> UUID.randomUUID().toString()));
         }
 
         @Override
@@ -181,7 +194,7 @@ final class Operations {
             return Request.createPost(
                     getKind(),
                     RequestEncoder.appendAllowPlaceholders("/v1/bans", allowPlaceholders),
-                    RequestEncoder.encodeBans(nodes, banned, basedOnVersion));
+                    RequestEncoder.encodeBans(nodes, banned, basedOnVersion, options));
         }
 
         @Override
@@ -193,6 +206,7 @@ final class Operations {
         public boolean isStreamable() {
             return !allowPlaceholders
                     && basedOnVersion >= 0
+                    && isEncodable(List.of(getText(options.reason()), getText(options.reference())))
                     && nodes.size() <= MAX_STREAMED_ITEMS
                     && isEncodable(nodes);
         }
@@ -211,7 +225,13 @@ final class Operations {
                             .setBanned(banned)
                             .setBasedOnVersion(basedOnVersion)
                             .setIdempotencyKey(idempotencyKey)
+                            .setReason(ByteString.copyFromUtf8(getText(options.reason())))
+                            .setReference(ByteString.copyFromUtf8(getText(options.reference())))
                             .build());
+        }
+
+        private static String getText(@Nullable String text) {
+            return Objects.requireNonNullElse(text, "");
         }
 
         @Override

@@ -70,11 +70,17 @@ final class RequestEncoder {
         return encodeObject(json -> writeStrings(json, "nodes", nodes));
     }
 
-    static byte[] encodeBans(List<String> nodes, boolean banned, long basedOnVersion) {
+    static byte[] encodeBans(List<String> nodes, boolean banned, long basedOnVersion, BanOptions options) {
         return encodeObject(json -> {
             writeStrings(json, "nodes", nodes);
             json.writeBooleanField("banned", banned);
             json.writeNumberField("basedOnVersion", basedOnVersion);
+            if (options.reason() != null) {
+                json.writeStringField("reason", options.reason());
+            }
+            if (options.reference() != null) {
+                json.writeStringField("reference", options.reference());
+            }
         });
     }
 

@@ -52,6 +52,10 @@ final class ResponseDecoder {
         return decodePage(json, json.getValues("members", String.class));
     }
 
+    static Page<BanEvent> decodeBanPage(JsonObject json) {
+        return decodePage(json, json.getObjects("changes", BanEvent::decode));
+    }
+
     static Page<VersionedEdge> decodeEdgePage(JsonObject json) {
         return decodePage(json, json.getObjects("edges", ResponseDecoder::decodeEdge));
     }
@@ -81,7 +85,13 @@ final class ResponseDecoder {
             return new BareNode(json.getString("node"), json.getLong("version"));
         }
         return json.hasValue("node")
-                ? new BanChange(json.getString("node"), json.getBoolean("banned"), json.getLong("version"))
+                ? new BanChange(
+                        json.getString("node"),
+                        json.getBoolean("banned"),
+                        json.getLong("version"),
+                        json.findString("reason"),
+                        json.findString("reference"),
+                        json.findString("tokenName"))
                 : decodeEdge(json);
     }
 

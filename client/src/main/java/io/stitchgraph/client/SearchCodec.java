@@ -48,7 +48,9 @@ final class SearchCodec {
                                 edge.getString("target"),
                                 edge.getString("type"),
                                 edge.hasValue("version") ? edge.getLong("version") : 0)),
-                json.getLong("skippedHubCount"));
+                json.getLong("skippedHubCount"),
+                json.findString("reason"),
+                json.findString("reference"));
     }
 
     static GraphPath decodePath(io.stitchgraph.schema.Path message) {
@@ -62,7 +64,9 @@ final class SearchCodec {
                                 edge.getType().toStringUtf8(),
                                 edge.getVersion()))
                         .toList(),
-                message.getSkippedHubCount());
+                message.getSkippedHubCount(),
+                message.getReason().isEmpty() ? null : message.getReason(),
+                message.getReference().isEmpty() ? null : message.getReference());
     }
 
     static NearestBan decodeNearestBan(JsonObject component) {
@@ -89,13 +93,18 @@ final class SearchCodec {
     }
 
     private static GraphPath createPath(
-            boolean isFound, List<String> nodes, List<VersionedEdge> edges, long skippedHubCount) {
+            boolean isFound,
+            List<String> nodes,
+            List<VersionedEdge> edges,
+            long skippedHubCount,
+            @Nullable String reason,
+            @Nullable String reference) {
         if (nodes.size() != edges.size() + (isFound ? 1 : 0) || isFound == nodes.isEmpty()) {
             throw new StitchgraphException(
                     ErrorCode.INVALID_RESPONSE,
                     "a path with found=%b has %d nodes and %d edges".formatted(isFound, nodes.size(), edges.size()));
         }
-        return new GraphPath(nodes, edges, skippedHubCount);
+        return new GraphPath(nodes, edges, skippedHubCount, reason, reference);
     }
 
     private static boolean isUnsigned(@Nullable Integer value) {

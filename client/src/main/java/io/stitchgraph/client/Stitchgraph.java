@@ -76,6 +76,12 @@ public interface Stitchgraph {
      */
     BanResult changeBans(List<String> nodes, boolean banned, long basedOnVersion);
 
+    /** Like {@link #changeBans(List, boolean)}, with a reason and a reference. */
+    BanResult changeBans(List<String> nodes, boolean banned, BanOptions options);
+
+    /** Like {@link #changeBans(List, boolean, long)}, with a reason, a reference and an idempotency key. */
+    BanResult changeBans(List<String> nodes, boolean banned, long basedOnVersion, BanOptions options);
+
     /** Returns a fresh version: one that contains every write that was acknowledged before this call. */
     long readVersion();
 

@@ -141,6 +141,16 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     }
 
     @Override
+    public BanResult changeBans(List<String> nodes, boolean banned, BanOptions options) {
+        return transport.await(() -> async.changeBans(nodes, banned, options));
+    }
+
+    @Override
+    public BanResult changeBans(List<String> nodes, boolean banned, long basedOnVersion, BanOptions options) {
+        return transport.await(() -> async.changeBans(nodes, banned, basedOnVersion, options));
+    }
+
+    @Override
     public long readVersion() {
         return transport.await(async::readVersion);
     }
@@ -218,6 +228,16 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     /** Iterates over all edges that start or end at node at one version, in constant memory. */
     public PageIterator<VersionedEdge> listNeighbors(String node, ReadMode mode) {
         return createEdgeIterator("/v1/neighbors", readNeighborPage(node, PageIterator.FIRST_LIMIT, mode));
+    }
+
+    /** Iterates over the bans and unbans of node up to one version, oldest first. */
+    public PageIterator<BanEvent> listBans(String node, ReadMode mode) {
+        return new PageIterator<>(
+                transport,
+                transport.await(() -> async.readBanPage(node, PageIterator.FIRST_LIMIT, mode)),
+                PageIterator.FIRST_LIMIT,
+                (cursor, limit, affinity) ->
+                        async.requestPage("/v1/bans", cursor, limit, affinity, ResponseDecoder::decodeBanPage));
     }
 
     private PageIterator<VersionedEdge> createEdgeIterator(String path, Page<VersionedEdge> firstPage) {

@@ -38,6 +38,23 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/bans:
+    get:
+      operationId: listBanChanges
+      summary: Lists one page of the bans and unbans that have changed a node's state, reason or reference, oldest first.
+      parameters:
+        - $ref: "#/components/parameters/listingNode"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/maxLagMillis"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/BanChangePage" }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: writeBans
       summary: Bans or unbans nodes. Needs the write role.
@@ -197,25 +214,6 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/EdgePage" }
-        default: { $ref: "#/components/responses/Error" }
-
-  /v1/ban-changes:
-    get:
-      operationId: listBanChanges
-      summary: Lists one page of the bans and unbans that have changed a node's state, oldest first.
-      parameters:
-        - $ref: "#/components/parameters/listingNode"
-        - $ref: "#/components/parameters/cursor"
-        - $ref: "#/components/parameters/limit"
-        - $ref: "#/components/parameters/version"
-        - $ref: "#/components/parameters/maxLagMillis"
-        - $ref: "#/components/parameters/timeoutMillis"
-      responses:
-        "200":
-          description: The result.
-          content:
-            application/json:
-              schema: { $ref: "#/components/schemas/BanChangePage" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/version:
@@ -929,6 +927,8 @@ components:
         nodes: { type: array, items: { $ref: "#/components/schemas/Key" } }
         edges: { type: array, items: { $ref: "#/components/schemas/VersionedEdge" } }
         skippedHubCount: { $ref: "#/components/schemas/Count" }
+        reason: { $ref: "#/components/schemas/BanText" }
+        reference: { $ref: "#/components/schemas/BanText" }
         version: { $ref: "#/components/schemas/Version" }
         lagMillis: { $ref: "#/components/schemas/LagMillis" }
     NearestBanQuery:
@@ -958,6 +958,8 @@ components:
         nodes: { type: array, items: { $ref: "#/components/schemas/Key" } }
         edges: { type: array, items: { $ref: "#/components/schemas/PathEdge" } }
         skippedHubCount: { $ref: "#/components/schemas/Count" }
+        reason: { $ref: "#/components/schemas/BanText" }
+        reference: { $ref: "#/components/schemas/BanText" }
         edgeVersion: { $ref: "#/components/schemas/Version" }
         lagMillis: { $ref: "#/components/schemas/LagMillis" }
     PathEdge:
@@ -995,6 +997,10 @@ components:
           type: array
           items: { type: integer, minimum: 0 }
           description: The ascending indexes of the edges that were skipped on request, or that name a blocked node. Present with skipPlaceholders or skipInvalid, or if there is one.
+    BanText:
+      type: string
+      maxLength: 256
+      description: The reason of a ban or its reference, of up to 256 bytes without control characters. A response omits an empty one.
     BanWrite:
       type: object
       additionalProperties: false
@@ -1002,6 +1008,8 @@ components:
       properties:
         nodes: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Key" } }
         banned: { type: boolean }
+        reason: { $ref: "#/components/schemas/BanText" }
+        reference: { $ref: "#/components/schemas/BanText" }
         basedOnVersion:
           $ref: "#/components/schemas/Version"
           description: >-
@@ -1075,8 +1083,12 @@ components:
           type: array
           items:
             type: object
-            required: [version, banned]
+            required: [version, time, banned]
             properties:
+              time: { type: string, format: date-time }
+              reason: { $ref: "#/components/schemas/BanText" }
+              reference: { $ref: "#/components/schemas/BanText" }
+              tokenName: { type: string }
               version: { $ref: "#/components/schemas/Version" }
               banned: { type: boolean }
         nextCursor: { type: [string, "null"], description: Only null ends the listing. }
@@ -1143,6 +1155,9 @@ components:
       required: [node, banned, version]
       additionalProperties: false
       properties:
+        reason: { $ref: "#/components/schemas/BanText" }
+        reference: { $ref: "#/components/schemas/BanText" }
+        tokenName: { type: string }
         node: { $ref: "#/components/schemas/Key" }
         banned: { type: boolean }
         version: { $ref: "#/components/schemas/Version" }
@@ -1486,7 +1501,6 @@ components:
                 PERMISSION_DENIED,
                 NOT_FOUND,
                 METHOD_NOT_ALLOWED,
-                VERSION_EXPIRED,
                 PAYLOAD_TOO_LARGE,
                 UNSUPPORTED_MEDIA_TYPE,
                 MISDIRECTED_REQUEST,

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 
 /** Drives the console against a fake service, whose searches find nothing. ConsoleIT uses real servers. */
@@ -296,6 +297,21 @@ class ConsoleBrowserTest {
         assertThat(server.service.banChanges)
                 .extracting(change -> new String(change.node(), UTF_8))
                 .containsExactly("card:9");
+    }
+
+    @Test
+    void recordsTheReasonOfABanAndShowsTheGraphAsOfATime() throws Exception {
+        server.addStar("card:9", 1);
+        openPage("?node=card:9");
+        browser.waitForTexts("#ban", "Ban");
+        browser.click("#ban");
+        browser.driver.findElement(By.id("reason")).sendKeys("<b>ring</b>");
+        browser.driver.findElement(By.id("reference")).sendKeys("CASE-1");
+        browser.click("dialog .primary");
+        browser.waitForTexts("#ban-history li", "Banned at 1970-01-01T00:00:02.000Z: <b>ring</b> (CASE-1)");
+
+        openPage("?node=card:9&version=1970-01-01T00:00:01.5Z");
+        browser.waitForTexts("#past-notice", "This is the graph as of version 1. The latest version is 2.");
     }
 
     @Test

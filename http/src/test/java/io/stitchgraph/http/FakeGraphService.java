@@ -8,6 +8,7 @@ import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.core.block.BlockHasher;
 import io.stitchgraph.platform.StepDurations;
+import io.stitchgraph.protocol.api.BanEvent;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.BanStates;
@@ -210,7 +211,7 @@ class FakeGraphService implements GraphService {
                     .forEach(change -> supersededKeys.add(decode(change.node())));
             banChanges.addAll(keys.stream()
                     .filter(key -> !supersededKeys.contains(decode(key)))
-                    .map(key -> new BanChange(key, banned, newVersion))
+                    .map(key -> new BanChange(key, banned, newVersion, request.note()))
                     .toList());
             return new BanResult(
                     newVersion,
@@ -285,7 +286,7 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
-    public void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanChange>> callback) {
+    public void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanEvent>> callback) {
         complete(timeoutMillis, callback, () -> {
             Listing listing = resolveListing(start);
             return listing.createPage(
@@ -294,6 +295,7 @@ class FakeGraphService implements GraphService {
                             .filter(change ->
                                     change.version() <= listing.stamp().version())
                             .filter(change -> decode(change.node()).equals(listing.key()))
+                            .map(change -> new BanEvent(change, change.version() * 1000))
                             .toList());
         });
     }

@@ -45,7 +45,7 @@ class OpenApiTest {
     void describesEveryRouteParameterAndErrorCode() {
         List<Route> describedRoutes = new ArrayList<>(List.of(Route.CONSOLE, Route.OPENAPI, Route.SCHEMA));
         for (Operation operation : listOperations()) {
-            Route route = Route.findByTarget(operation.path());
+            Route route = Route.findByRequest(operation.method(), operation.path());
             describedRoutes.add(route);
             assertThat(operation.method()).isEqualTo(route.method);
             assertThat(operation.definition().has("security")).as(route.path).isEqualTo(route.role == null);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.protocol.api.BanEvent;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.GraphService;
@@ -140,9 +141,9 @@ class ListingTest {
         ListingStart start =
                 new ListingStart.Node(Keys.encodeKey("flipped:0"), false, new ReadMode.Pinned(versions.get(4)));
         while (start != null) {
-            Page<BanChange> page = readPage(GraphService::listBanChanges, changes.size(), start, 3)
+            Page<BanEvent> page = readPage(GraphService::listBanChanges, changes.size(), start, 3)
                     .getResult();
-            changes.addAll(page.items());
+            page.items().forEach(event -> changes.add(event.change()));
             start = page.nextCursor() == null ? null : new ListingStart.Cursor(page.nextCursor());
         }
 

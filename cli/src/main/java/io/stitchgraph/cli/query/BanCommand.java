@@ -1,6 +1,7 @@
 package io.stitchgraph.cli.query;
 
 import io.stitchgraph.cli.ConnectionOptions;
+import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.BanResult;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.UnknownOutcomeException;
@@ -47,6 +48,15 @@ public abstract sealed class BanCommand implements Callable<Integer> {
             description = "Skip nodes with an opposite decision after version or time V. Default: a fresh version.")
     private @Nullable VersionArgument basedOnVersion;
 
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Why, in up to 256 bytes. Paths to a ban show it.")
+    private @Nullable String reason;
+
+    @Option(
+            names = "--reference",
+            paramLabel = "TEXT",
+            description = "An id such as that of a case, in up to 256 bytes.")
+    private @Nullable String reference;
+
     @Parameters(arity = "1..*", paramLabel = "NODE", description = "Up to 10,000 node keys.")
     private List<String> nodes;
 
@@ -62,7 +72,11 @@ public abstract sealed class BanCommand implements Callable<Integer> {
         try (StitchgraphClient client = connection.createClient()) {
             usedVersion = basedOnVersion == null ? client.readVersion() : basedOnVersion.resolveVersion(client);
             try {
-                result = client.changeBans(distinctNodes, banned, usedVersion);
+                result = client.changeBans(
+                        distinctNodes,
+                        banned,
+                        usedVersion,
+                        BanOptions.NONE.withReason(reason).withReference(reference));
             } catch (UnknownOutcomeException e) {
                 output.printNote("to repeat the request without undoing a newer decision, add --based-on-version "
                         + usedVersion);

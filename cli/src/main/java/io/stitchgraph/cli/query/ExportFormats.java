@@ -163,6 +163,7 @@ final class ExportFormats {
                 json.writeStringField("node", change.node());
                 json.writeBooleanField("banned", change.banned());
                 json.writeNumberField("version", change.version());
+                OutputOptions.writeNoteFields(json, change.reason(), change.reference(), change.tokenName());
             }
             case BareNode node -> {
                 json.writeStringField("node", node.node());

@@ -30,7 +30,7 @@ abstract class ListingCommand implements Callable<Integer> {
         void writeItem(T item) throws IOException;
     }
 
-    private interface JsonItemWriter<T> {
+    interface JsonItemWriter<T> {
         void writeItem(JsonGenerator json, T item) throws IOException;
     }
 
@@ -82,7 +82,7 @@ abstract class ListingCommand implements Callable<Integer> {
         printListing(members, "members", TerminalText::escapeText, JsonGenerator::writeString);
     }
 
-    private <T> void printListing(
+    final <T> void printListing(
             PageIterator<T> items, String name, Function<T, String> formatter, JsonItemWriter<T> jsonWriter)
             throws IOException {
         Page<T> page = items.getFirstPage();

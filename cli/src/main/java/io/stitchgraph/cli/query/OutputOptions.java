@@ -8,6 +8,7 @@ import io.stitchgraph.cli.Main;
 import io.stitchgraph.client.VersionedEdge;
 import java.io.IOException;
 import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -64,6 +65,21 @@ final class OutputOptions {
         fieldWriter.writeFields(json);
         json.writeEndObject();
         json.writeRaw('\n');
+    }
+
+    /** Omits each field that is null. */
+    static void writeNoteFields(
+            JsonGenerator json, @Nullable String reason, @Nullable String reference, @Nullable String tokenName)
+            throws IOException {
+        writeOptionalField(json, "reason", reason);
+        writeOptionalField(json, "reference", reference);
+        writeOptionalField(json, "tokenName", tokenName);
+    }
+
+    private static void writeOptionalField(JsonGenerator json, String name, @Nullable String text) throws IOException {
+        if (text != null) {
+            json.writeStringField(name, text);
+        }
     }
 
     static void writeEdgeFields(JsonGenerator json, VersionedEdge edge) throws IOException {

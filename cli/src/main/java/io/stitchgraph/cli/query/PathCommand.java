@@ -100,6 +100,7 @@ public final class PathCommand implements Callable<Integer> {
         }
         json.writeEndArray();
         json.writeNumberField("skippedHubCount", path.skippedHubCount());
+        OutputOptions.writeNoteFields(json, path.reason(), path.reference(), null);
     }
 
     private void printPath(PathResult result) throws IOException {
@@ -119,6 +120,12 @@ public final class PathCommand implements Callable<Integer> {
             output.printLine(escapeText(node)
                     + (edge.source().equals(node) ? " -" + type + "-> " : " <-" + type + "- ")
                     + escapeText(path.nodes().get(index + 1)));
+        }
+        if (path.reason() != null) {
+            output.printLine("reason: " + escapeText(path.reason()));
+        }
+        if (path.reference() != null) {
+            output.printLine("reference: " + escapeText(path.reference()));
         }
     }
 }

@@ -3,11 +3,22 @@ package io.stitchgraph.cli.importer;
 import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
 import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.cluster.TestPorts;
+import io.stitchgraph.client.BanEvent;
+import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.NearestBan;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.SearchOptions;
+import io.stitchgraph.client.StitchgraphClient;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -42,6 +53,53 @@ class HistoryClusterIT extends RestoreTestBase {
 
         runSuccessfully(cluster, "remove", "versions", time, end, "--yes");
         assertThat(readEdges()).containsExactly(new Edge("account:1", "card:1"));
+    }
+
+    @Test
+    void showsTheReasonsOfBansAndRestoresTheLastOnes() throws Exception {
+        client.writeEdges(List.of(new Edge("account:1", "card:1"), new Edge("account:2", "card:2")));
+        runSuccessfully(cluster, "ban", "account:1", "--reason", "chargeback");
+        runSuccessfully(cluster, "ban", "account:1", "--reason", "ring \"\u00e4\"", "--reference", "CASE-1");
+        List<String> rows =
+                new ArrayList<>(List.of("node,reason,case", "account:2,\"two\nlines" + "x".repeat(300) + "\",7"));
+        IntStream.range(0, 2000).forEach(index -> rows.add("device:" + index + ",emulator,CASE-" + index));
+        runSuccessfully(cluster, "import", "--bans", "--reference-column", "case", writeFile(rows));
+        runSuccessfully(cluster, "unban", "device:1", "--reason", "cleared");
+
+        assertThat(runSuccessfully(cluster, "bans", "device:1").output())
+                .containsSubsequence("\tban\temulator\tCASE-1\t", "\tunban\tcleared\t");
+        assertThat(runSuccessfully(cluster, "path", "card:1").output()).contains("reason: ring", "reference: CASE-1");
+        assertThat(runCommand(cluster, "ban", "account:1", "--reason", "\u00e4".repeat(129))
+                        .error())
+                .contains("reason");
+        String backup = directory.resolve("backup.jsonl").toString();
+        runSuccessfully(cluster, "export", "--output", backup);
+
+        LocalCluster copy = LocalCluster.start(directory.resolve("other"), 1, 2, TestPorts.reserveRange());
+        try (var copyClient = new StitchgraphClient(new ClientOptions(copy.getUrls()))) {
+            runSuccessfully(copy, "import", backup);
+
+            assertThat(copyClient.listBans("account:1", ReadMode.FRESH))
+                    .toIterable()
+                    .extracting(BanEvent::reason, BanEvent::reference)
+                    .containsExactly(tuple("ring \"\u00e4\"", "CASE-1"));
+            assertThat(copyClient.listBans("device:1999", ReadMode.FRESH).next().reference())
+                    .isEqualTo("CASE-1999");
+            var answer = (NearestBan.Answer) copyClient
+                    .writeEdges(
+                            List.of(new Edge("account:3", "card:2")),
+                            List.of("account:3"),
+                            SearchOptions.DEFAULT.withMaxDegree(5),
+                            ReadMode.FRESH)
+                    .nearestBans()
+                    .getFirst();
+            assertThat(answer.path().reason())
+                    .startsWith("two linesx")
+                    .endsWith("x...")
+                    .hasSize(256);
+        } finally {
+            copy.delete();
+        }
     }
 
     /** Returns a time that is further from every write than the rounding of version times. */

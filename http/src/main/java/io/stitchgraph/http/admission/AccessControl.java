@@ -143,11 +143,9 @@ public final class AccessControl {
             }
         }
 
-        /** Returns the name of the client's token, or "none". Call it after {@link #authenticate} has succeeded. */
+        /** Returns the name of the client's token, which is empty without one. Call it after {@link #authenticate} has succeeded. */
         public String getTokenName() {
-            return requireNonNull(entries).isEmpty()
-                    ? "none"
-                    : entries.getLast().getName();
+            return requireNonNull(entries).isEmpty() ? "" : entries.getLast().getName();
         }
 
         /** Throws a 403 unless the client may call route. Call it after {@link #authenticate} has succeeded. */

@@ -50,6 +50,7 @@ public abstract class ApiCall {
     private @Nullable ApiError error;
     private @Nullable Check check;
     private @Nullable AuditLine auditLine;
+    private String tokenName = "";
 
     public ApiCall(ThreadContext context) {
         this.context = context;
@@ -112,9 +113,15 @@ public abstract class ApiCall {
     /** Throws a 403 unless session, which is authenticated, may call the route. A denied call is audited too. */
     protected final void authorizeCall(AccessControl.Session session) {
         if (requireNonNull(route).isAudited()) {
-            auditLine = new AuditLine(route, session.getTokenName());
+            tokenName = session.getTokenName();
+            auditLine = new AuditLine(route, tokenName.isEmpty() ? "none" : tokenName);
         }
         session.checkRoute(route);
+    }
+
+    /** Is empty unless the route is audited and the call has a token. */
+    final String getTokenName() {
+        return tokenName;
     }
 
     /** Does nothing unless the route is audited. value must not contain a key or any other text of the request. */

@@ -1,5 +1,6 @@
 package io.stitchgraph.http.call;
 
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
@@ -14,6 +15,7 @@ import io.stitchgraph.protocol.api.NearestBanQuery;
 import io.stitchgraph.protocol.api.PathQuery;
 import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.VersionTime;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +98,12 @@ public final class GraphCalls {
     }
 
     private void submitBans(ApiCall call, GraphRequests.BanWrite write, Consumer<BanResult> handler) {
-        var request = new BanRequest(write.keys(), write.banned(), write.basedOnVersion(), write.idempotencyKey());
+        var request = new BanRequest(
+                write.keys(),
+                write.banned(),
+                write.basedOnVersion(),
+                write.idempotencyKey(),
+                new BanNote(write.reason(), write.reference(), call.getTokenName()));
         call.<BanResult>callService(
                 callback -> service.writeBans(request, call.getRemainingMillis(), callback), result -> {
                     call.addAuditField("version", result.version());
@@ -112,6 +119,10 @@ public final class GraphCalls {
                     }
                     handler.accept(result);
                 });
+    }
+
+    public void findVersion(ApiCall call, long epochMillis, Consumer<VersionTime> handler) {
+        call.callService(callback -> service.findVersion(epochMillis, call.getRemainingMillis(), callback), handler);
     }
 
     public void readConnected(ApiCall call, byte[] first, byte[] second, ReadMode mode, Read.Format<Connected> format) {

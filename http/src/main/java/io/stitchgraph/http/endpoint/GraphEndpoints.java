@@ -1,6 +1,5 @@
 package io.stitchgraph.http.endpoint;
 
-import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.http.call.GraphCalls;
 import io.stitchgraph.http.call.Read;
@@ -11,6 +10,7 @@ import io.stitchgraph.http.request.SearchRequests;
 import io.stitchgraph.http.request.Times;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.keys.KeyValidator;
+import io.stitchgraph.protocol.api.BanEvent;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
@@ -45,7 +45,7 @@ public final class GraphEndpoints {
             GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeMemberPageFields);
     private static final Read.Format<Page<VersionedEdge>> EDGES =
             GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeEdgePageFields);
-    private static final Read.Format<Page<BanChange>> BAN_CHANGES =
+    private static final Read.Format<Page<BanEvent>> BAN_CHANGES =
             GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeBanChangePageFields);
 
     private static final GraphRequests PERMISSIVE_REQUESTS = new GraphRequests(KeyValidator.ALLOWING_PLACEHOLDERS);
@@ -143,21 +143,17 @@ public final class GraphEndpoints {
     }
 
     void findVersion(Query query, Exchange exchange) {
-        Consumer<Callback<VersionTime>> call;
+        Consumer<VersionTime> respond = result -> exchange.respondWithFields(1, json -> {
+            json.writeNumberField("version", result.version());
+            json.writeStringField("time", Times.formatTime(result.epochMillis()));
+        });
         if (query.hasParameter("time")) {
             query.refuseCombination("time", "version");
-            long epochMillis = Times.parseTime("time", query.getString("time"));
-            call = callback -> service.findVersion(epochMillis, query.getTimeoutMillis(), callback);
+            calls.findVersion(exchange, Times.parseTime("time", query.getString("time")), respond);
         } else {
             ReadMode mode = query.getReadMode();
-            call = callback -> service.readTime(mode, query.getTimeoutMillis(), callback);
+            exchange.callService(callback -> service.readTime(mode, query.getTimeoutMillis(), callback), respond);
         }
-        exchange.callService(
-                call,
-                result -> exchange.respondWithFields(1, json -> {
-                    json.writeNumberField("version", result.version());
-                    json.writeStringField("time", Times.formatTime(result.epochMillis()));
-                }));
     }
 
     void listHubs(Query query, Exchange exchange) {

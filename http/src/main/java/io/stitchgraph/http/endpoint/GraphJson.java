@@ -1,8 +1,11 @@
 package io.stitchgraph.http.endpoint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.EncodedList;
@@ -10,8 +13,10 @@ import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.http.call.Read;
 import io.stitchgraph.http.request.GraphRequests;
+import io.stitchgraph.http.request.Times;
 import io.stitchgraph.http.transport.JsonWriter;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.BanEvent;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
@@ -133,15 +138,34 @@ final class GraphJson {
         json.writeEndArray();
     }
 
-    static void writeBanChangePageFields(JsonGenerator json, Page<BanChange> page) throws IOException {
+    static void writeBanChangePageFields(JsonGenerator json, Page<BanEvent> page) throws IOException {
         startPage(json, page, "changes");
-        for (BanChange change : page.items()) {
+        for (BanEvent event : page.items()) {
+            BanChange change = event.change();
             json.writeStartObject();
             json.writeNumberField("version", change.version());
+            json.writeStringField("time", Times.formatTime(event.epochMillis()));
             json.writeBooleanField("banned", change.banned());
+            writeNoteFields(json, change.note());
             json.writeEndObject();
         }
         json.writeEndArray();
+    }
+
+    private static void writeNoteFields(JsonGenerator json, BanNote note) throws IOException {
+        writeReasonFields(json, note);
+        writeOptionalField(json, "tokenName", note.tokenName());
+    }
+
+    static void writeReasonFields(JsonGenerator json, BanNote note) throws IOException {
+        writeOptionalField(json, "reason", note.reason());
+        writeOptionalField(json, "reference", note.reference());
+    }
+
+    private static void writeOptionalField(JsonGenerator json, String name, String text) throws IOException {
+        if (!text.isEmpty()) {
+            writeTextField(json, name, text.getBytes(UTF_8));
+        }
     }
 
     static void writeHubFields(JsonGenerator json, Hubs hubs, Hubs.Order order) throws IOException {
@@ -188,6 +212,7 @@ final class GraphJson {
             writeTextField(json, "node", change.node());
             json.writeBooleanField("banned", change.banned());
             json.writeNumberField("version", change.version());
+            writeNoteFields(json, change.note());
             json.writeEndObject();
             json.writeRaw('\n');
         }

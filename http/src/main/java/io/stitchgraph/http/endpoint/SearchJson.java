@@ -31,6 +31,7 @@ final class SearchJson {
         }
         json.writeEndArray();
         json.writeNumberField("skippedHubCount", path.skippedHubCount());
+        GraphJson.writeReasonFields(json, path.banNote());
     }
 
     static void writeNearestBanField(JsonGenerator json, NearestBan nearestBan) throws IOException {

@@ -3,10 +3,12 @@ package io.stitchgraph.http.grpc;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.EdgeItems;
@@ -18,6 +20,7 @@ import io.stitchgraph.protocol.api.NearestBanQuery;
 import io.stitchgraph.protocol.api.PathQuery;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.schema.FindPath;
+import io.stitchgraph.schema.FindVersion;
 import io.stitchgraph.schema.ReadComponents;
 import io.stitchgraph.schema.ReadConnected;
 import io.stitchgraph.schema.Request;
@@ -114,6 +117,7 @@ final class ProtobufRequest {
                             Request.WRITE_BANS_FIELD_NUMBER,
                             Request.READ_CONNECTED_FIELD_NUMBER,
                             Request.READ_COMPONENTS_FIELD_NUMBER,
+                            Request.FIND_VERSION_FIELD_NUMBER,
                             Request.FIND_PATH_FIELD_NUMBER -> skipCall(field);
                     default -> throw createUnknownFieldRefusal("the request");
                 }
@@ -209,12 +213,16 @@ final class ProtobufRequest {
             Boolean banned = null;
             OptionalLong basedOnVersion = OptionalLong.empty();
             String idempotencyKey = "";
+            String reason = "";
+            String reference = "";
             for (int field = nextField(); field != 0; field = nextField()) {
                 switch (field) {
                     case WriteBans.NODES_FIELD_NUMBER -> addKey("nodes", keys, 1, GraphRequests.MAX_ITEM_COUNT);
                     case WriteBans.BANNED_FIELD_NUMBER -> banned = readVarint("banned") != 0;
                     case WriteBans.BASED_ON_VERSION_FIELD_NUMBER ->
                         basedOnVersion = OptionalLong.of(readNumber("based_on_version", 0, Query.MAX_VERSION));
+                    case WriteBans.REASON_FIELD_NUMBER -> reason = readNoteText("reason");
+                    case WriteBans.REFERENCE_FIELD_NUMBER -> reference = readNoteText("reference");
                     case WriteBans.IDEMPOTENCY_KEY_FIELD_NUMBER ->
                         idempotencyKey = new String(readBytes("idempotency_key"), ISO_8859_1);
                     default -> throw createUnknownFieldRefusal("write_bans");
@@ -224,8 +232,31 @@ final class ProtobufRequest {
             if (banned == null) {
                 throw ApiException.createInvalidArgument("banned is required");
             }
-            return new GraphRequests.BanWrite(keys, banned, basedOnVersion, idempotencyKey)
+            return new GraphRequests.BanWrite(keys, banned, basedOnVersion, idempotencyKey, reason, reference)
                     .requireVersionOfUnban("based_on_version");
+        });
+    }
+
+    private String readNoteText(String name) throws IOException {
+        byte[] text = readBytes(name);
+        try {
+            return text.length == 0 ? "" : new String(KeyValidator.checkText(text, BanNote.MAX_TEXT_BYTES), UTF_8);
+        } catch (KeyValidator.InvalidTextException e) {
+            throw ApiException.createInvalidArgument(name + " " + e.getReason());
+        }
+    }
+
+    /** Returns the time of a FindVersion, in epoch milliseconds. */
+    long readVersionTime() {
+        return decodeCall(() -> {
+            long epochMillis = 0;
+            for (int field = nextField(); field != 0; field = nextField()) {
+                if (field != FindVersion.EPOCH_MILLIS_FIELD_NUMBER) {
+                    throw createUnknownFieldRefusal("find_version");
+                }
+                epochMillis = readVarint("epoch_millis");
+            }
+            return epochMillis;
         });
     }
 

@@ -17,6 +17,7 @@ import io.stitchgraph.protocol.api.GraphPath;
 import io.stitchgraph.protocol.api.NearestBan;
 import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.protocol.api.VersionTime;
 import io.stitchgraph.schema.BansWritten;
 import io.stitchgraph.schema.EdgesWritten;
 import io.stitchgraph.schema.NodeState;
@@ -112,6 +113,15 @@ final class ProtobufResponses {
         });
     }
 
+    static ByteBuf encodeVersionTime(long id, VersionTime result) {
+        return encodeResponse(
+                id,
+                Response.newBuilder()
+                        .setVersionTime(io.stitchgraph.schema.VersionTime.newBuilder()
+                                .setVersion(result.version())
+                                .setEpochMillis(result.epochMillis())));
+    }
+
     static ByteBuf encodeError(long id, ApiException refusal) {
         return encodeResponse(
                 id,
@@ -190,6 +200,8 @@ final class ProtobufResponses {
     private static io.stitchgraph.schema.Path.Builder convertPath(GraphPath path) {
         var message = io.stitchgraph.schema.Path.newBuilder()
                 .setFound(path.isFound())
+                .setReason(path.banNote().reason())
+                .setReference(path.banNote().reference())
                 .setSkippedHubCount(path.skippedHubCount());
         path.nodes().forEach(key -> message.addNodes(UnsafeByteOperations.unsafeWrap(key)));
         for (VersionedEdge edge : path.edges()) {

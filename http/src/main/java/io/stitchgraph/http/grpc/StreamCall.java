@@ -106,6 +106,7 @@ final class StreamCall extends ApiCall {
             case Request.READ_CONNECTED_FIELD_NUMBER -> Route.CONNECTED;
             case Request.READ_COMPONENTS_FIELD_NUMBER -> Route.COMPONENTS;
             case Request.FIND_PATH_FIELD_NUMBER -> Route.PATHS;
+            case Request.FIND_VERSION_FIELD_NUMBER -> Route.VERSION;
             default -> throw ApiException.createInvalidArgument("call is required");
         };
         authorizeCall(stream.getValidSession());
@@ -140,6 +141,11 @@ final class StreamCall extends ApiCall {
                         request::readComponentsRead,
                         read -> calls.readComponents(
                                 this, read.keys(), read.mode(), ProtobufResponses.createComponentsFormat(id)));
+            case VERSION ->
+                calls.findVersion(
+                        this,
+                        request.readVersionTime(),
+                        result -> sendResult(ProtobufResponses.encodeVersionTime(id, result)));
             case PATHS -> {
                 ProtobufRequest.PathRead read = request.readPathRead();
                 calls.findPath(this, read.query(), read.mode(), ProtobufResponses.createPathFormat(id));

@@ -2,6 +2,7 @@ package io.stitchgraph.http.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.NearestBanQuery;
@@ -63,8 +64,14 @@ public final class GraphRequests {
         }
     }
 
-    /** A ban or unban. idempotencyKey is empty if there is none. */
-    public record BanWrite(List<byte[]> keys, boolean banned, OptionalLong basedOnVersion, String idempotencyKey) {
+    /** A ban or unban. An absent string is empty. */
+    public record BanWrite(
+            List<byte[]> keys,
+            boolean banned,
+            OptionalLong basedOnVersion,
+            String idempotencyKey,
+            String reason,
+            String reference) {
         /** Returns this, or throws the refusal of an unban without a version. fieldName is the protocol's name for it. */
         public BanWrite requireVersionOfUnban(String fieldName) {
             if (!banned && basedOnVersion.isEmpty()) {
@@ -175,11 +182,15 @@ public final class GraphRequests {
         List<byte[]> keys = null;
         Boolean banned = null;
         Long basedOnVersion = null;
+        String reason = null;
+        String reference = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
                 case "nodes" -> keys = readBanKeys(reader.requireFirst(keys));
                 case "banned" -> banned = reader.requireFirst(banned).readBoolean();
+                case "reason" -> reason = reader.requireFirst(reason).readOptionalText(BanNote.MAX_TEXT_BYTES);
+                case "reference" -> reference = reader.requireFirst(reference).readOptionalText(BanNote.MAX_TEXT_BYTES);
                 case "basedOnVersion" ->
                     basedOnVersion = reader.requireFirst(basedOnVersion).readNonNegativeLong();
                 default -> throw reader.createUnknownFieldRefusal();
@@ -189,7 +200,9 @@ public final class GraphRequests {
                         reader.requireField("nodes", keys),
                         reader.requireField("banned", banned),
                         basedOnVersion == null ? OptionalLong.empty() : OptionalLong.of(basedOnVersion),
-                        idempotencyKey)
+                        idempotencyKey,
+                        Objects.requireNonNullElse(reason, ""),
+                        Objects.requireNonNullElse(reference, ""))
                 .requireVersionOfUnban("basedOnVersion");
     }
 

@@ -1,5 +1,7 @@
 package io.stitchgraph.http.request;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -145,6 +147,14 @@ public final class JsonReader {
         } catch (KeyValidator.InvalidTextException e) {
             throw createRefusal(e.getReason());
         }
+    }
+
+    /** Like {@link #readText}, but null and the empty string give the empty string. */
+    String readOptionalText(int maxBytes) throws IOException {
+        return parser.hasToken(JsonToken.VALUE_NULL)
+                        || (parser.hasToken(JsonToken.VALUE_STRING) && parser.getTextLength() == 0)
+                ? ""
+                : new String(readText(maxBytes), UTF_8);
     }
 
     public boolean readBoolean() {

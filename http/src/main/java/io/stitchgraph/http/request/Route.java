@@ -29,7 +29,7 @@ public enum Route {
     PATHS("POST", "/v1/paths", Role.READ, "version", "maxLagMillis"),
     SUBGRAPH("GET", "/v1/subgraph", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     NEIGHBORS("GET", "/v1/neighbors", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
-    BAN_CHANGES("GET", "/v1/ban-changes", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
+    BAN_CHANGES("GET", "/v1/bans", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     VERSION("GET", "/v1/version", Role.READ, "time", "version"),
     HUBS("GET", "/v1/hubs", Role.READ, "limit", "order", "version", "maxLagMillis"),
     EXPORT("GET", "/v1/export", Role.READ, "content", "shard", "version"),
@@ -77,12 +77,12 @@ public enum Route {
                 .toList();
     }
 
-    /** Returns the route of a request's target, or throws a 404. */
-    public static Route findByTarget(String target) {
+    /** Returns the route of a request, which may not allow its method, or throws a 404. */
+    public static Route findByRequest(String requestMethod, String target) {
         int pathLength = Query.findPathEnd(target);
         for (Route route : ROUTES) {
             if (route.path.length() == pathLength && target.startsWith(route.path)) {
-                return route;
+                return route == BANS && BAN_CHANGES.allowsMethod(requestMethod) ? BAN_CHANGES : route;
             }
         }
         String path = target.substring(0, pathLength);
@@ -123,7 +123,9 @@ public enum Route {
 
     /** Returns the value of the Allow header. HAProxy sends its probes with OPTIONS by default. */
     public String formatAllowedMethods() {
-        return Stream.of(method, "HEAD", "OPTIONS").filter(this::allowsMethod).collect(Collectors.joining(", "));
+        return Stream.of("GET", "POST", "DELETE", "HEAD", "OPTIONS")
+                .filter(name -> allowsMethod(name) || (this == BANS && BAN_CHANGES.allowsMethod(name)))
+                .collect(Collectors.joining(", "));
     }
 
     public boolean allowsMethod(String requestMethod) {

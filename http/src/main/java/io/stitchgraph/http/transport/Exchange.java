@@ -71,10 +71,12 @@ public final class Exchange extends ApiCall {
         if (!head.hasValidHostCount()) {
             throw ApiException.createInvalidArgument("the request must have exactly one Host header");
         }
-        route = Route.findByTarget(head.target());
+        route = Route.findByRequest(head.method(), head.target());
         isOptionsRequest = head.method().equals("OPTIONS");
         if (!route.allowsMethod(head.method())) {
-            throw new ApiException(ApiError.METHOD_NOT_ALLOWED, "the method of " + route.path + " is " + route.method);
+            throw new ApiException(
+                    ApiError.METHOD_NOT_ALLOWED,
+                    "the method of " + route.path + " is " + (route == Route.BANS ? "GET or POST" : route.method));
         }
         if (route.role == null) {
             context.accessControl().checkPublicAccess(route);

@@ -3,31 +3,43 @@ import { showActionResult, showPendingAction } from "./action-result.js";
 import { callApi } from "./api.js";
 import { createElement, showDialog } from "./dom.js";
 
-export function confirmBanChange({ key, isBanned, exists }) {
+/** Resolves to { reason, reference }, or to null if the user cancels. */
+export async function confirmBanChange({ key, isBanned, exists }) {
   const verb = isBanned ? "Unban" : "Ban";
   const keyElement = createElement("p", { className: "key" }, `“${key}”`);
-  if (exists) {
-    const consequence = createElement("p", {}, "This changes the result of later checks on the nodes around it.");
-    return showDialog(`${verb} this node?`, [keyElement, consequence], verb);
-  }
-  const warning = createElement(
-    "p",
-    { className: "notice warning" },
-    "No node has this key, so check its spelling. The ban creates a new node that is linked to nothing, " +
-      "and no existing node becomes banned.",
+  const [reason, reference] = ["Reason", "Reference"].map((name) =>
+    createElement("input", {
+      id: name.toLowerCase(),
+      ariaLabel: name,
+      placeholder: `${name} (optional)`,
+      maxLength: 256,
+    }),
   );
-  return showDialog("This node does not exist", [keyElement, warning], "Create and ban");
+  const consequence = exists
+    ? createElement("p", {}, "This changes the result of later checks on the nodes around it.")
+    : createElement(
+        "p",
+        { className: "notice warning" },
+        "No node has this key, so check its spelling. The ban creates a new node that is linked to nothing, " +
+          "and no existing node becomes banned.",
+      );
+  const isConfirmed = await showDialog(
+    exists ? `${verb} this node?` : "This node does not exist",
+    [keyElement, consequence, reason, reference],
+    exists ? verb : "Create and ban",
+  );
+  return isConfirmed ? { reason: reason.value.trim(), reference: reference.value.trim() } : null;
 }
 
 /**
  * The server skips the change if an opposite request took effect after basedOnVersion. Resolves to true if the server
  * confirmed the request, whether it applied or skipped it. It never rejects.
  */
-export async function submitBanChange({ key, isBanned, exists }, basedOnVersion) {
+export async function submitBanChange({ key, isBanned, exists }, basedOnVersion, note) {
   const subject = `The ${isBanned ? "unban" : "ban"} of “${key}”`;
   showPendingAction(`${subject} is pending.`);
   try {
-    const body = { nodes: [key], banned: !isBanned, basedOnVersion };
+    const body = { nodes: [key], banned: !isBanned, basedOnVersion, ...note };
     const { version, skippedNodes } = await callApi("bans", {}, { body });
     if (skippedNodes.length > 0) {
       showActionResult(

@@ -219,7 +219,8 @@ function revealNeighbors(
 
 async function toggleBan(node) {
   const shownVersion = view.component.version;
-  if (await confirmBanChange(node)) await runChange(submitBanChange(node, shownVersion));
+  const note = await confirmBanChange(node);
+  if (note !== null) await runChange(submitBanChange(node, shownVersion, note));
 }
 
 function removeHub(key) {

@@ -1,5 +1,6 @@
 // Searches for the nearest ban, and explains the result in words.
 import { callApi } from "./api.js";
+import { formatBanNote } from "./ban-history.js";
 import { createBadge, createElement, createFailureNotice, formatCount, getElement } from "./dom.js";
 
 export const NO_PATH = { found: false, nodes: [], edges: [] };
@@ -53,14 +54,15 @@ function createText(text) {
   return createElement("p", {}, text);
 }
 
-function createSteps({ nodes, edges }, onSelect) {
+function createSteps({ nodes, edges, reason, reference }, onSelect) {
   const createKey = (key) => createElement("button", { className: "key", onclick: () => onSelect(key) }, key);
   const steps = edges.map(({ source, target, type }) => [
     createKey(source),
     ` ${type === "link" ? "is linked to" : type.replaceAll("_", " ")} `,
     createKey(target),
   ]);
-  steps.push([createKey(nodes.at(-1)), " is ", createElement("strong", {}, "banned")]);
+  const note = formatBanNote({ reason, reference });
+  steps.push([createKey(nodes.at(-1)), " is ", createElement("strong", {}, "banned"), note && `: ${note}`]);
   return createElement("ol", {}, ...steps.map((step) => createElement("li", {}, ...step)));
 }
 

@@ -1,22 +1,23 @@
 // The selected node: its degree, and the actions on it.
 import { isActionPending } from "./action-result.js";
 import { callApi } from "./api.js";
+import { showBanHistory } from "./ban-history.js";
 import { createBadge, createElement, formatCount, formatDegree, getElement } from "./dom.js";
 import { EXPANSION_SIZE } from "./neighborhood.js";
 import { formatNodeLink, readState } from "./page-state.js";
 
 const COUNTING_PAGE_SIZE = 10_000;
 
-/** Ends the count of the previously rendered node's edges. */
-let countController = new AbortController();
+/** Ends the requests for the previously rendered node. */
+let selectionController = new AbortController();
 
 /**
  * node has at least key and isBanned, and its edges if they could be read. A node without a depth is not drawn.
  * actions is { revealNeighbors, toggleBan, removeNode }.
  */
 export function renderSelection(view, node, actions) {
-  countController.abort();
-  countController = new AbortController();
+  selectionController.abort();
+  selectionController = new AbortController();
   const { component, isPast } = view;
   const { key, exists = true, isBanned, isHub, edges, depth, hiddenCount, revealedCount } = node;
   Object.assign(getElement("selected-key"), { textContent: key, href: formatNodeLink(key, readState().version) });
@@ -26,6 +27,8 @@ export function renderSelection(view, node, actions) {
     isHub ? createBadge("warning", "hub") : "",
     isBanned ? createBadge("bad", "banned") : "",
   );
+  const signal = AbortSignal.any([view.signal, selectionController.signal]);
+  showBanHistory(key, component.version, signal);
   Object.assign(getElement("expand"), {
     hidden: !(hiddenCount > 0),
     textContent: `Show ${formatCount(Math.min(hiddenCount ?? 0, EXPANSION_SIZE), "neighbor")}`,
@@ -37,7 +40,7 @@ export function renderSelection(view, node, actions) {
   });
   Object.assign(getElement("count"), {
     hidden: !edges || node.isComplete,
-    onclick: () => countEdges(key, component.version, degree, AbortSignal.any([view.signal, countController.signal])),
+    onclick: () => countEdges(key, component.version, degree, signal),
   });
   const changeProperties = {
     disabled: isPast || isActionPending(),

@@ -6,7 +6,7 @@ const MAX_ITEM_COUNT = 1000;
 /** Resolves to those versions in ascending order. Strangers' edges to a hub are no changes. */
 export async function listChangeVersions(nodes, drawnEdges, signal) {
   const listings = await Promise.all([
-    ...nodes.map(({ key }) => listItems("ban-changes", "changes", { node: key }, MAX_ITEM_COUNT, signal)),
+    ...nodes.map(({ key }) => listItems("bans", "changes", { node: key }, MAX_ITEM_COUNT, signal)),
     ...nodes
       .filter(({ isHub, depth }) => depth === 0 || !isHub)
       .map(({ key }) => listItems("neighbors", "edges", { node: key }, MAX_ITEM_COUNT, signal)),

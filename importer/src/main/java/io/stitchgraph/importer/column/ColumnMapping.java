@@ -10,16 +10,22 @@ import java.util.stream.IntStream;
  *
  * @param keys the source and then the targets of a row's edges, or the one node of a row in a ban list
  * @param valueIndex the column with the edge type, or in a ban list with the ban state; NONE if there is none
+ * @param reasonIndex the column with the reason of a ban, or NONE
+ * @param referenceIndex likewise
  */
-public record ColumnMapping(List<KeyColumn> keys, int valueIndex) {
+public record ColumnMapping(List<KeyColumn> keys, int valueIndex, int reasonIndex, int referenceIndex) {
     public static final int NONE = -1;
+
+    public ColumnMapping(List<KeyColumn> keys, int valueIndex) {
+        this(keys, valueIndex, NONE, NONE);
+    }
 
     public boolean isBanList() {
         return keys.size() == 1;
     }
 
     public boolean usesColumn(int index) {
-        return index == valueIndex || isKeyColumn(index);
+        return index == valueIndex || index == reasonIndex || index == referenceIndex || isKeyColumn(index);
     }
 
     public boolean isKeyColumn(int index) {
@@ -39,6 +45,8 @@ public record ColumnMapping(List<KeyColumn> keys, int valueIndex) {
                 + (valueIndex == NONE
                         ? ""
                         : (isBanList() ? ", banned is " : ", type is ") + table.describeColumn(valueIndex))
+                + (reasonIndex == NONE ? "" : ", reason is " + table.describeColumn(reasonIndex))
+                + (referenceIndex == NONE ? "" : ", reference is " + table.describeColumn(referenceIndex))
                 + (unusedCount == 0 ? "" : "; unused columns: " + unusedCount);
     }
 }

@@ -94,7 +94,17 @@ public final class ColumnSelector {
             throw table.createError("the file does not state which column holds the nodes to ban; the columns are "
                     + table.describeColumns() + "; pass --node-column COLUMN");
         }
-        return new ColumnMapping(List.of(new KeyColumn(nodeIndex, options.nodePrefix, null)), bannedIndex);
+        return new ColumnMapping(
+                List.of(new KeyColumn(nodeIndex, options.nodePrefix, null)),
+                bannedIndex,
+                findNoteColumn("reason", options.reasonColumn),
+                findNoteColumn("reference", options.referenceColumn));
+    }
+
+    private int findNoteColumn(String defaultName, @Nullable String column) throws InputException {
+        return "".equals(column)
+                ? NONE
+                : findColumn("--" + defaultName + "-column", column, name -> ColumnNames.hasName(name, defaultName));
     }
 
     private List<KeyColumn> selectLinks() throws InputException {

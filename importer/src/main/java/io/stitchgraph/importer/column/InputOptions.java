@@ -158,6 +158,20 @@ public final class InputOptions {
     @Nullable
     String bannedColumn;
 
+    @Option(
+            names = "--reason-column",
+            paramLabel = "COLUMN",
+            description = "With --bans, the column of reasons, or '' for none. Default: one named reason.")
+    @Nullable
+    String reasonColumn;
+
+    @Option(
+            names = "--reference-column",
+            paramLabel = "COLUMN",
+            description = "With --bans, the column of references, or '' for none. Default: one named reference.")
+    @Nullable
+    String referenceColumn;
+
     @Option(names = "--oldest-first", description = "State that the ban lists are read from the oldest to the newest.")
     public boolean isOldestFirst;
 
@@ -257,7 +271,8 @@ public final class InputOptions {
 
     /** Returns the columns that the options select by name. */
     public List<String> getColumnNames() {
-        return Stream.concat(getKeyColumns().stream(), Stream.of(typeColumn, bannedColumn))
+        return Stream.concat(
+                        getKeyColumns().stream(), Stream.of(typeColumn, bannedColumn, reasonColumn, referenceColumn))
                 .filter(column -> column != null && !column.isEmpty() && !isColumnNumber(column))
                 .toList();
     }
@@ -291,6 +306,9 @@ public final class InputOptions {
         }
         if (!isBanList && (nodeColumn != null || nodePrefix != null || bannedColumn != null)) {
             return "--node-column, --node-prefix and --banned-column need --bans";
+        }
+        if (!isBanList && (reasonColumn != null || referenceColumn != null)) {
+            return "--reason-column and --reference-column need --bans";
         }
         for (Link link : links) {
             String typeError = link.type() == null ? null : KeyValidator.findTypeError(link.type());

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.stitchgraph.client.BanChange;
+import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.core.block.BlockHash;
 import io.stitchgraph.importer.column.ColumnNames;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +41,7 @@ public final class JsonLinesParser {
     private static final Pattern VERBATIM_EXPORT_LINE = Pattern.compile(
             ("(?s)\\{(\"source\":TEXT,\"target\":TEXT,\"type\":TEXT|\"node\":TEXT(,\"banned\":(true|false))?"
                             + "|\"block\":TEXT,\"secret\":TEXT),"
-                            + "\"version\":[0-9]+(,\"bare\":true)?}|\\{\"end\":true,\"version\":.*")
+                            + "\"version\":[0-9]+(,\"bare\":true|(,\"(reason|reference|tokenName)\":TEXT){1,3})?}|\\{\"end\":true,\"version\":.*")
                     .replace("TEXT", "\"(?:[^\"\\\\]++|\\\\.)*+\""));
     private static final int EXPORT_EDGE_FIELD_COUNT = 4;
     private static final int EXPORT_BAN_FIELD_COUNT = 3;
@@ -59,6 +61,9 @@ public final class JsonLinesParser {
         NODE,
         BANNED,
         BARE,
+        REASON,
+        REFERENCE,
+        TOKEN_NAME,
         VERSION,
         END,
         EDGE_COUNT,
@@ -116,6 +121,8 @@ public final class JsonLinesParser {
                 "shardcount",
                 Field.SHARD_COUNT));
         fieldsByName.putAll(Map.of("block", Field.BLOCK, "secret", Field.SECRET, "blockcount", Field.BLOCK_COUNT));
+        fieldsByName.putAll(
+                Map.of("reason", Field.REASON, "reference", Field.REFERENCE, "tokenname", Field.TOKEN_NAME));
         fieldsByName.put(getName(Field.TYPE).toLowerCase(Locale.ROOT), Field.TYPE);
         fieldsByName.put(getName(Field.SOURCE).toLowerCase(Locale.ROOT), Field.SOURCE);
         fieldsByName.put(getName(Field.TARGET).toLowerCase(Locale.ROOT), Field.TARGET);
@@ -347,7 +354,15 @@ public final class JsonLinesParser {
             exportBanChangeCount++;
         }
         checkNoPrefix();
-        sink.acceptBanChange(lineNumber, new BanChange(node, banned == JsonToken.VALUE_TRUE, getVersion()));
+        sink.acceptBanChange(
+                lineNumber,
+                new BanChange(
+                        node,
+                        banned == JsonToken.VALUE_TRUE,
+                        getVersion(),
+                        BanOptions.normalizeText(getKey(Field.REASON)),
+                        BanOptions.normalizeText(getKey(Field.REFERENCE)),
+                        null));
         return null;
     }
 
@@ -369,7 +384,13 @@ public final class JsonLinesParser {
     }
 
     private boolean isExportBanChange() {
-        return fieldCount == EXPORT_BAN_FIELD_COUNT && tokens.containsKey(Field.BANNED) && hasVersion();
+        return tokens.containsKey(Field.BANNED)
+                && fieldCount
+                        == EXPORT_BAN_FIELD_COUNT
+                                + Stream.of(Field.REASON, Field.REFERENCE, Field.TOKEN_NAME)
+                                        .filter(tokens::containsKey)
+                                        .count()
+                && hasVersion();
     }
 
     private boolean isBlock() {

@@ -1,6 +1,7 @@
 package io.stitchgraph.importer.record;
 
 import io.stitchgraph.client.BanChange;
+import io.stitchgraph.client.BanOptions;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,24 +20,34 @@ public final class BanSet {
      * What the input says about one node.
      *
      * @param listRow the deciding row of the ban lists
-     * @param hasExportBan true if the node's last change in some export is a ban
+     * @param exportBan the node's last change in the last export in which that is a ban
      * @param hasExportUnban true if its last change in some export is an unban
      * @param createsNode true if the node must exist even if it ends unbanned
      */
     public record State(
-            @Nullable BanChange listRow, boolean hasExportBan, boolean hasExportUnban, boolean createsNode) {
+            @Nullable BanChange listRow, @Nullable BanChange exportBan, boolean hasExportUnban, boolean createsNode) {
         public boolean isFromExport() {
             return listRow == null;
         }
 
         public boolean banned() {
-            return listRow != null ? listRow.banned() : hasExportBan;
+            return listRow != null ? listRow.banned() : hasExportBan();
+        }
+
+        public boolean hasExportBan() {
+            return exportBan != null;
+        }
+
+        /** Returns the reason and the reference of the deciding row or line. */
+        public BanOptions getOptions() {
+            BanChange change = listRow != null ? listRow : exportBan;
+            return change == null ? BanOptions.NONE : change.toOptions();
         }
 
         private State mergeWith(State later) {
             return new State(
                     selectListRow(listRow, later.listRow),
-                    hasExportBan || later.hasExportBan,
+                    later.exportBan != null ? later.exportBan : exportBan,
                     hasExportUnban || later.hasExportUnban,
                     createsNode || later.createsNode);
         }
@@ -54,13 +65,13 @@ public final class BanSet {
         if (isFromExport) {
             openExportChanges.merge(change.node(), change, LAST_CHANGE);
         } else {
-            addState(change.node(), new State(change, false, false, change.banned()));
+            addState(change.node(), new State(change, null, false, change.banned()));
         }
     }
 
     void closeExport() {
-        openExportChanges.forEach(
-                (node, change) -> addState(node, new State(null, change.banned(), !change.banned(), true)));
+        openExportChanges.forEach((node, change) ->
+                addState(node, new State(null, change.banned() ? change : null, !change.banned(), true)));
         openExportChanges.clear();
     }
 

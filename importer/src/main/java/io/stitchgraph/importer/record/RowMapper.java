@@ -1,6 +1,7 @@
 package io.stitchgraph.importer.record;
 
 import io.stitchgraph.client.BanChange;
+import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.importer.column.ColumnMapping;
 import io.stitchgraph.importer.column.ColumnRules;
@@ -112,7 +113,15 @@ public final class RowMapper {
             rejectRow(row, "column " + (mapping.valueIndex() + 1) + " must be true or false, yes or no, or 1 or 0");
         } else {
             checkPrefix(row, node);
-            sink.acceptBanChange(row.lineNumber(), new BanChange(node, isBanned, 0));
+            sink.acceptBanChange(
+                    row.lineNumber(),
+                    new BanChange(
+                            node,
+                            isBanned,
+                            0,
+                            getNoteText(row, mapping.reasonIndex()),
+                            getNoteText(row, mapping.referenceIndex()),
+                            null));
         }
     }
 
@@ -127,6 +136,10 @@ public final class RowMapper {
                     "the prefixes of edges do not apply to a ban list, and the node '" + node + "' has none of them;"
                             + " import the list first, in a run of its own, with --bans and any --node-prefix it needs");
         }
+    }
+
+    private static @Nullable String getNoteText(Row row, int index) {
+        return index == ColumnMapping.NONE ? null : BanOptions.normalizeText(row.getField(index));
     }
 
     private static String getKey(Row row, KeyColumn column) {

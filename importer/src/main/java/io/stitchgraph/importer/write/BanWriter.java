@@ -1,5 +1,6 @@
 package io.stitchgraph.importer.write;
 
+import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.BanResult;
 import io.stitchgraph.client.BanStates;
 import io.stitchgraph.client.ErrorCode;
@@ -7,16 +8,24 @@ import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.importer.record.BanSet;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** Writes the ban states of an import. Owned by the parsing thread. */
 final class BanWriter {
     private static final int BATCH_SIZE = 5_000;
     private static final int READ_BATCH_SIZE = 1_000;
+    private static final int MAX_CONCURRENT_REQUESTS = 128;
+
+    private record Batch(List<String> nodes, BanOptions options) {}
 
     private final StitchgraphClient listClient;
     private final StitchgraphClient exportClient;
@@ -56,39 +65,63 @@ final class BanWriter {
         ExportConflicts conflicts = ExportConflicts.readConflicts(exportClient, bans);
         conflicts.printLists(errorWriter);
         Set<String> overriddenUnbans = new LinkedHashSet<>(conflicts.overriddenUnbans());
-        for (List<String> batch : splitIntoBatches(bans.selectNodes(state -> state.isFromExport() && state.banned()))) {
-            long basedOnVersion = conflicts.version();
-            for (List<String> nodes = batch; !nodes.isEmpty(); ) {
-                BanResult result = changeBans(exportClient, nodes, true, basedOnVersion);
-                versionListener.accept(result.version());
-                // These nodes were unbanned after the comparison.
-                nodes = result.skippedNodes();
-                basedOnVersion = result.version();
-                new ExportConflicts(
-                                basedOnVersion,
-                                nodes.stream().filter(overriddenUnbans::add).toList(),
-                                List.of())
-                        .printLists(errorWriter);
-            }
+        long basedOnVersion = conflicts.version();
+        for (List<String> nodes = bans.selectNodes(state -> state.isFromExport() && state.banned());
+                !nodes.isEmpty(); ) {
+            long roundVersion = basedOnVersion;
+            BanResult result = writeBatches(bans, nodes, batch -> changeBans(exportClient, batch, true, roundVersion));
+            // These nodes were unbanned after the comparison.
+            nodes = result.skippedNodes();
+            basedOnVersion = result.version();
+            new ExportConflicts(
+                            basedOnVersion,
+                            nodes.stream().filter(overriddenUnbans::add).toList(),
+                            List.of())
+                    .printLists(errorWriter);
         }
         return new ExportConflicts(conflicts.version(), List.copyOf(overriddenUnbans), conflicts.keptBans());
     }
 
     /** Skips each node with an opposite decision after basedOnVersion, or with any if the cluster has lost that version. */
-    void writeListStates(List<String> nodes, boolean banned, long basedOnVersion) {
-        for (List<String> batch : splitIntoBatches(nodes)) {
-            BanResult result;
+    void writeListStates(BanSet bans, List<String> nodes, boolean banned, long basedOnVersion) {
+        BanResult result = writeBatches(bans, nodes, batch -> {
             try {
-                result = changeBans(listClient, batch, banned, basedOnVersion);
+                return changeBans(listClient, batch, banned, basedOnVersion);
             } catch (StitchgraphException exception) {
                 if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
                     throw exception;
                 }
-                result = changeBans(listClient, batch, banned, 0);
+                return changeBans(listClient, batch, banned, 0);
             }
-            versionListener.accept(result.version());
-            skippedNodes.addAll(result.skippedNodes());
+        });
+        skippedNodes.addAll(result.skippedNodes());
+    }
+
+    /**
+     * A request has one reason, and a list may have another in each row, so the requests for each BATCH_SIZE nodes run
+     * concurrently. Records the blocked nodes. The result's skippedNodes are only those with an opposite decision.
+     */
+    private BanResult writeBatches(BanSet bans, List<String> nodes, Function<Batch, BanResult> writeBatch) {
+        long version = 0;
+        List<String> supersededNodes = new ArrayList<>();
+        for (List<String> window : splitIntoBatches(nodes)) {
+            Map<BanOptions, List<String>> groups = window.stream()
+                    .collect(Collectors.groupingBy(
+                            node -> bans.getState(node).getOptions(), LinkedHashMap::new, Collectors.toList()));
+            List<BanResult> results = groups.entrySet().stream()
+                    .map(group -> new Batch(group.getValue(), group.getKey()))
+                    .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, writeBatch))
+                    .toList();
+            for (BanResult result : results) {
+                versionListener.accept(result.version());
+                version = Math.max(version, result.version());
+                blockedNodes.addAll(result.blockedNodes());
+                result.skippedNodes().stream()
+                        .filter(node -> !blockedNodes.contains(node))
+                        .forEach(supersededNodes::add);
+            }
         }
+        return new BanResult(version, supersededNodes);
     }
 
     /** Returns the nodes that keep the cluster's decision against a row of the ban lists in bans. */
@@ -105,23 +138,15 @@ final class BanWriter {
         return blockedNodes;
     }
 
-    /** Records the blocked nodes. The result's skippedNodes are only those with an opposite decision. */
-    private BanResult changeBans(StitchgraphClient client, List<String> nodes, boolean banned, long basedOnVersion) {
+    private static BanResult changeBans(StitchgraphClient client, Batch batch, boolean banned, long basedOnVersion) {
         try {
-            BanResult result = client.changeBans(nodes, banned, basedOnVersion);
-            blockedNodes.addAll(result.blockedNodes());
-            return new BanResult(
-                    result.version(),
-                    result.skippedNodes().stream()
-                            .filter(node -> !blockedNodes.contains(node))
-                            .toList());
+            return client.changeBans(batch.nodes(), banned, basedOnVersion, batch.options());
         } catch (StitchgraphException exception) {
             if (exception.getCode() != ErrorCode.INVALID_ARGUMENT
                     || !String.valueOf(exception.getMessage()).contains("only blocked nodes")) {
                 throw exception;
             }
-            blockedNodes.addAll(nodes);
-            return new BanResult(0, List.of());
+            return new BanResult(0, batch.nodes(), batch.nodes());
         }
     }
 }

@@ -173,7 +173,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         session.getBlocks().printPresentNodes(errorWriter);
         session.getBlocks().writeBlocks(client, this::observeVersion);
         conflicts = banWriter.writeExportBans(bans, errorWriter);
-        writeListStates(bans.selectNodes(state -> !state.isFromExport() && state.banned()), true);
+        writeListStates(bans, bans.selectNodes(state -> !state.isFromExport() && state.banned()), true);
         verifyWrites();
         return conflicts;
     }
@@ -191,7 +191,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         // A node that only a removed ban named still exists.
         writeNodes(bans.selectNodes(state -> state.createsNode() && !state.banned()));
         writeNodes(sink.getBareNodes());
-        writeListStates(bans.getUnbannedNodes(), false);
+        writeListStates(bans, bans.getUnbannedNodes(), false);
         verifyWrites();
         RestoreStatus restore = session.finishFiles(sink, acknowledgedVersions.getRequiredVersion());
         if (restore == null && session.getRestoreId() != RestoreSession.NO_RESTORE) {
@@ -249,9 +249,10 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         }
     }
 
-    private void writeListStates(List<String> nodes, boolean banned) {
+    private void writeListStates(BanSet bans, List<String> nodes, boolean banned) {
         if (!nodes.isEmpty()) {
-            banWriter.writeListStates(nodes, banned, pinnedVersion == null ? client.readVersion() : pinnedVersion);
+            banWriter.writeListStates(
+                    bans, nodes, banned, pinnedVersion == null ? client.readVersion() : pinnedVersion);
         }
     }
 

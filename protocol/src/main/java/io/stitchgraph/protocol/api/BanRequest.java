@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.api;
 
+import io.stitchgraph.core.BanNote;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -11,7 +12,12 @@ import java.util.OptionalLong;
  * @param idempotencyKey empty for none. Requests with the same one, state and basedOnVersion are copies of one request,
  *     which takes effect once for each key.
  */
-public record BanRequest(List<byte[]> keys, boolean banned, OptionalLong basedOnVersion, String idempotencyKey) {
+public record BanRequest(
+        List<byte[]> keys, boolean banned, OptionalLong basedOnVersion, String idempotencyKey, BanNote note) {
+    public BanRequest(List<byte[]> keys, boolean banned, OptionalLong basedOnVersion, String idempotencyKey) {
+        this(keys, banned, basedOnVersion, idempotencyKey, BanNote.NONE);
+    }
+
     public BanRequest {
         if (!banned && basedOnVersion.isEmpty()) {
             throw new IllegalArgumentException("basedOnVersion is required if banned=false");

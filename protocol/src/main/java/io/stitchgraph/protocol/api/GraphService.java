@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.api;
 
-import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import java.util.List;
@@ -49,8 +48,8 @@ public interface GraphService {
     /** Lists the edges that start or end at one node. */
     void listNeighbors(ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback);
 
-    /** Lists the bans and unbans that have changed one node's state, oldest first. */
-    void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanChange>> callback);
+    /** Lists the bans and unbans that have changed one node's state or its note, oldest first. */
+    void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanEvent>> callback);
 
     /** Finds the newest version that was committed by epochMillis, which must not be in the future. */
     void findVersion(long epochMillis, long timeoutMillis, Callback<VersionTime> callback);

@@ -1,11 +1,11 @@
 package io.stitchgraph.protocol.gateway;
 
-import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.BanEvent;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.BanStates;
@@ -280,8 +280,10 @@ public final class Gateway implements GraphService {
     }
 
     @Override
-    public void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanChange>> callback) {
-        startPage(GroupRequest.Scan.Kind.NODE_BAN_CHANGES, start, limit, BanChange::decode, timeoutMillis, callback);
+    public void listBanChanges(ListingStart start, int limit, long timeoutMillis, Callback<Page<BanEvent>> callback) {
+        // The root's leader looks up a time for each item.
+        int pageLimit = Math.min(limit, GroupRequest.Scan.MAX_SMALL_LIMIT);
+        startPageRead(listings.createBanHistoryRead(start, pageLimit, callback), pageLimit, timeoutMillis, callback);
     }
 
     @Override
@@ -441,7 +443,11 @@ public final class Gateway implements GraphService {
             Function<ByteReader, T> decoder,
             long timeoutMillis,
             Callback<Page<T>> callback) {
-        Read<Page<T>> read = listings.createPageRead(kind, start, limit, decoder, callback);
+        startPageRead(listings.createPageRead(kind, start, limit, decoder, callback), limit, timeoutMillis, callback);
+    }
+
+    private <T> void startPageRead(
+            @Nullable Read<Page<T>> read, int limit, long timeoutMillis, Callback<Page<T>> callback) {
         if (read == null) {
             callback.handleFailure(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
         } else {

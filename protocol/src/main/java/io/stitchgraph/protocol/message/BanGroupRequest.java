@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.message;
 
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.List;
@@ -24,6 +25,7 @@ public record BanGroupRequest(
         long removalVersion,
         boolean banned,
         OptionalLong basedOnVersion,
+        BanNote note,
         long ticket,
         List<Target> targets)
         implements GroupRequest {
@@ -65,6 +67,7 @@ public record BanGroupRequest(
                 reader.readVarint(),
                 reader.readBoolean(),
                 reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty(),
+                BanNote.decode(reader),
                 reader.readLong(),
                 reader.readList(in -> new Target(in.readBytes(), in.readBytes())));
     }
@@ -78,6 +81,7 @@ public record BanGroupRequest(
                 .writeVarint(removalVersion);
         writer.writeBoolean(banned).writeBoolean(basedOnVersion.isPresent());
         basedOnVersion.ifPresent(writer::writeVarint);
+        note.encode(writer);
         writer.writeLong(ticket)
                 .writeList(
                         targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()));

@@ -125,8 +125,12 @@ public sealed interface GroupRequest extends Message
              * slice, but a string that says why they cannot be read yet.
              */
             NEIGHBORS,
-            /** The ban changes of the node in position, which has the format of NEIGHBORS; label is ignored. */
+            /** The ban history of the node in position, which has the format of NEIGHBORS; label is ignored. */
             NODE_BAN_CHANGES,
+            /** The {@code BanNote} in force for the banned node in position, which has the same format. */
+            BAN_NOTE,
+            /** BAN_CHANGES with their notes, and then the bans after the version in label that changed only a note. */
+            NOTED_BAN_CHANGES,
             /** The nodes with the most edges after the version in label. It can answer with a string, like NEIGHBORS. */
             HUBS
         }

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.message;
 
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.GraphChanges;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -31,6 +32,8 @@ public record WriteBatch(
     private static final int EXPORT_BANS = 3;
     private static final int DATED_BANS = 4;
     private static final int DATED_EXPORT_BANS = 5;
+    // Adds a note.
+    private static final int NOTED_BANS = 6;
 
     // The optional fields of such an export.
     private static final int HISTORY_FLAG = 2;
@@ -47,15 +50,19 @@ public record WriteBatch(
         if (banWrite == null) {
             writer.writeByte(EDGES);
         } else {
-            writer.writeByte(BANS)
+            writer.writeByte(banWrite.notedKeys().isEmpty() ? BANS : NOTED_BANS)
                     .writeLong(banWrite.writeId())
                     .writeBoolean(Objects.requireNonNull(banWrite.banned()))
                     .writeList(banWrite.keys(), (key, out) -> out.writeBytes(key));
+            if (!banWrite.notedKeys().isEmpty()) {
+                banWrite.note().encode(writer);
+                writer.writeList(banWrite.notedKeys(), NotedKey::encode);
+            }
         }
     }
 
     private static @Nullable BanWrite decodeBanWrite(ByteReader reader) {
-        int kind = reader.readVarintBelow(DATED_EXPORT_BANS + 1);
+        int kind = reader.readVarintBelow(NOTED_BANS + 1);
         if (kind == EDGES) {
             return null;
         }
@@ -65,6 +72,14 @@ public record WriteBatch(
             return new BanWrite(writeId, null, reader.readList(ByteReader::readBytes));
         }
         var banWrite = new BanWrite(writeId, reader.readBoolean(), reader.readList(ByteReader::readBytes));
+        if (kind == NOTED_BANS) {
+            return new BanWrite(
+                    writeId,
+                    banWrite.banned(),
+                    banWrite.keys(),
+                    BanNote.decode(reader),
+                    reader.readList(NotedKey::decode));
+        }
         if (kind == EXPORT_BANS || kind == DATED_EXPORT_BANS) {
             skipExport(reader);
         }
@@ -112,10 +127,31 @@ public record WriteBatch(
      * @param writeId the same across retries
      * @param banned null in a log entry of format 1, which has only the changes
      * @param keys every key that is not skipped, also those whose state does not change
+     * @param notedKeys those of keys that get note
      */
-    public record BanWrite(long writeId, @Nullable Boolean banned, List<byte[]> keys) {
+    public record BanWrite(
+            long writeId, @Nullable Boolean banned, List<byte[]> keys, BanNote note, List<NotedKey> notedKeys) {
+        public BanWrite(long writeId, @Nullable Boolean banned, List<byte[]> keys) {
+            this(writeId, banned, keys, BanNote.NONE, List.of());
+        }
+
         int estimateByteCount() {
-            return 30 + keys.stream().mapToInt(key -> 2 + key.length).sum();
+            return 30
+                    + note.estimateByteCount()
+                    + 3 * notedKeys.size()
+                    + keys.stream().mapToInt(key -> 2 + key.length).sum();
+        }
+    }
+
+    /** The key at index of a ban write. isRepeat is true if its node was banned already. */
+    public record NotedKey(int index, boolean isRepeat) {
+        static NotedKey decode(ByteReader reader) {
+            int value = reader.readVarint32();
+            return new NotedKey(value >>> 1, (value & 1) != 0);
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(2L * index + (isRepeat ? 1 : 0));
         }
     }
 }

@@ -34,6 +34,7 @@ import io.stitchgraph.protocol.shard.label.LabelStore;
 import io.stitchgraph.protocol.shard.leader.ShardLeader;
 import io.stitchgraph.protocol.shard.log.ShardEntry;
 import io.stitchgraph.protocol.shard.log.ShardLog;
+import io.stitchgraph.protocol.shard.read.BanRecordBarrier;
 import io.stitchgraph.protocol.shard.read.PublishedLabels;
 import io.stitchgraph.protocol.shard.read.RankingScanner;
 import io.stitchgraph.protocol.shard.read.SalvageScan;
@@ -80,6 +81,7 @@ public final class ShardReplica implements StateMachine {
     private final Replica replica;
     private final ShardReader reader;
     private final EdgeReadBarrier barrier;
+    private final BanRecordBarrier banBarrier;
     private final ShardScanner scanner;
     private final RankingScanner rankingScanner;
     private final WitnessClient witnessClient;
@@ -130,7 +132,8 @@ public final class ShardReplica implements StateMachine {
             return home == null ? null : home.reader;
         });
         barrier = new EdgeReadBarrier(context, shardId, log, rootLink, this::logAssignments);
-        scanner = new ShardScanner(context, reader, follower, log, barrier, this::findSalvageSnapshot);
+        banBarrier = new BanRecordBarrier(log, barrier, this::logAssignments);
+        scanner = new ShardScanner(context, reader, follower, log, barrier, banBarrier, this::findSalvageSnapshot);
         rankingScanner = new RankingScanner(context, reader, follower);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         loadRetry = new LabelLoadRetry(context, shardId, follower, restartReplica);
@@ -320,6 +323,7 @@ public final class ShardReplica implements StateMachine {
         } else if (leadership != null) {
             leadership.leader().handleAssignments(update);
         }
+        banBarrier.handleUpdate(update);
         follower.handlePushedUpdate(update);
     }
 
@@ -439,6 +443,7 @@ public final class ShardReplica implements StateMachine {
             follower.handleNewChunks();
         }
         barrier.handleLogProgress();
+        banBarrier.handleLogProgress();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
@@ -71,6 +72,7 @@ class MessageCodecTest {
                             1,
                             true,
                             OptionalLong.of(2),
+                            new BanNote("a", "b", "c"),
                             -7,
                             List.of(new BanGroupRequest.Target(new byte[] {65}, new byte[] {3})))),
             new CallRequest(

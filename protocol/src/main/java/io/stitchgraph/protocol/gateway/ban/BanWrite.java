@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.gateway.ban;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.Endpoint;
 import io.stitchgraph.core.GraphChanges;
 import io.stitchgraph.core.Labels;
@@ -40,6 +41,7 @@ public final class BanWrite extends Request<BanResult> {
     private final boolean banned;
     private final OptionalLong basedOnVersion;
     private final long requestHash;
+    private final BanNote note;
 
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
     private final Set<ByteBuffer> blockedKeys = new HashSet<>();
@@ -57,6 +59,7 @@ public final class BanWrite extends Request<BanResult> {
         banned = request.banned();
         basedOnVersion = request.basedOnVersion();
         requestHash = hashRequest(request);
+        note = request.note();
     }
 
     /** The shards store it, so it must not change between releases. */
@@ -225,6 +228,7 @@ public final class BanWrite extends Request<BanResult> {
                     targets.isEmpty() ? 0 : services.recentChanges().boundLastRemoval(resolvedVersion),
                     banned,
                     basedOnVersion,
+                    note,
                     ticket,
                     targets);
             services.dispatcher()

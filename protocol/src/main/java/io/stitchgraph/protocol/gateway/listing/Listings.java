@@ -11,6 +11,7 @@ import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.BanEvent;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.ExportChunk.Section;
@@ -22,6 +23,7 @@ import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.NodeReader;
 import io.stitchgraph.protocol.gateway.read.Read;
 import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.gateway.read.TimeReads;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.SalvagedWrites;
@@ -29,6 +31,7 @@ import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the reads that page through a component or export the graph. */
@@ -76,6 +79,48 @@ public final class Listings {
                 yield new Read<>(services, new ReadMode.Pinned(cursor.version()), body, callback);
             }
         };
+    }
+
+    /** Reads a page of one node's ban history, and then its times from the root. Returns null like {@link #createPageRead}. */
+    public @Nullable Read<Page<BanEvent>> createBanHistoryRead(
+            ListingStart start, int limit, Callback<Page<BanEvent>> callback) {
+        var kind = GroupRequest.Scan.Kind.NODE_BAN_CHANGES;
+        if (start instanceof ListingStart.Node node) {
+            return createDatedRead(
+                    node.mode(),
+                    (read, version) -> readFirstPage(read, version, kind, node, limit, BanChange::decode),
+                    callback);
+        }
+        ListingCursor cursor = start instanceof ListingStart.Cursor text
+                ? ListingCursor.parse(text.cursor(), services.context().partitioner())
+                : null;
+        return cursor == null || cursor.kind() != kind
+                ? null
+                : createDatedRead(
+                        new ReadMode.Pinned(cursor.version()),
+                        (read, _) -> readLaterPage(read, cursor, limit, BanChange::decode),
+                        callback);
+    }
+
+    private Read<Page<BanEvent>> createDatedRead(
+            ReadMode mode, Read.Body<Page<BanChange>> pageBody, Callback<Page<BanEvent>> callback) {
+        Read.Body<Page<BanEvent>> body = (read, version) -> read.startChild(new Read<>(
+                services,
+                new ReadMode.Pinned(version),
+                pageBody,
+                Callback.create(page -> addTimes(read, page), read::fail)));
+        return new Read<>(services, mode, body, callback);
+    }
+
+    private void addTimes(Read<Page<BanEvent>> read, Page<BanChange> page) {
+        List<BanChange> changes = List.copyOf(page.items());
+        TimeReads.findTimes(
+                services, read, changes.stream().map(BanChange::version).toList(), times -> {
+                    List<BanEvent> events = IntStream.range(0, changes.size())
+                            .mapToObj(index -> new BanEvent(changes.get(index), times.get(index)))
+                            .toList();
+                    read.finish(stamp -> new Page<>(page.componentId(), page.size(), events, page.nextCursor(), stamp));
+                });
     }
 
     /** An export takes each shard in turn: its ban changes, edges and bare nodes, or its nodes. */
@@ -146,7 +191,7 @@ public final class Listings {
 
     private void readExportChunk(Read<ExportChunk> read, ExportChunk.Position position) {
         GroupRequest.Scan.Kind kind = switch (position.section()) {
-            case BAN_CHANGES -> GroupRequest.Scan.Kind.BAN_CHANGES;
+            case BAN_CHANGES -> GroupRequest.Scan.Kind.NOTED_BAN_CHANGES;
             case EDGES -> GroupRequest.Scan.Kind.ALL_EDGES;
             case BARE_NODES -> GroupRequest.Scan.Kind.BARE_NODES;
             case NODES -> GroupRequest.Scan.Kind.ALL_NODES;

@@ -59,6 +59,10 @@ public final class TimeReads {
     /** Passes the times of committed versions in epoch milliseconds, or fails request. */
     public static void findTimes(
             Services services, Request<?> request, List<Long> versions, Consumer<List<Long>> onFound) {
+        if (versions.isEmpty()) {
+            onFound.accept(List.of());
+            return;
+        }
         services.dispatcher()
                 .startCall(
                         Placement.ROOT,

@@ -98,7 +98,12 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
         byte[] target = query.target();
         if (target == null) {
             new NodeReader(services.gateway(), read, query.keys(), NodeReader.Purpose.COUNTS)
-                    .readAt(version, starts -> searchBan(traversal, starts, onPath));
+                    .readAt(
+                            version,
+                            starts -> searchBan(
+                                    traversal,
+                                    starts,
+                                    path -> BanNotes.addNote(services.gateway(), read, path, version, onPath)));
         } else {
             List<byte[]> keys = new ArrayList<>(query.keys());
             keys.add(target);

@@ -44,17 +44,31 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
     private final class KeySearch extends Request<GraphPath> {
         final SearchMemory.Share memory = services.memory().new Share();
         final BanSearch search;
+        final int position;
 
         KeySearch(int position, long edgeVersion, OwnEdges addedEdges, Callback<GraphPath> onOutcome) {
             super(onOutcome);
+            this.position = position;
             var traversal =
                     new Traversal(services, this, memory, query.limits(), edgeVersion, addedEdges, /* isCheck= */ true);
-            search = new BanSearch(traversal, List.of(checkKeys.get(position)), this::complete);
+            search = new BanSearch(traversal, List.of(checkKeys.get(position)), this::completeWithNote);
+        }
+
+        private void completeWithNote(GraphPath path) {
+            if (path.isFound()) {
+                BanNotes.addNote(services.gateway(), this, path, getVersion(), this::complete);
+            } else {
+                complete(path);
+            }
         }
 
         @Override
         public void start() {
-            search.advanceSearch();
+            if (components != null && components.nodes().get(position).banned()) {
+                completeWithNote(GraphPath.createWithoutEdges(checkKeys.get(position)));
+            } else {
+                search.advanceSearch();
+            }
         }
 
         @Override
@@ -133,9 +147,11 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         for (int position = 0; position < states.size(); position++) {
             Components.NodeState node = result.nodes().get(position);
             KeyState state = states.get(position);
-            if (node.banned() || node.bannedCount() == 0) {
+            if (node.banned()) {
+                startSearch(position, null);
+            } else if (node.bannedCount() == 0) {
                 cancelSearch(state);
-                state.path = node.banned() ? GraphPath.createWithoutEdges(node.key()) : GraphPath.createNotFound(0);
+                state.path = GraphPath.createNotFound(0);
             } else {
                 if (state.search == null) {
                     startSearch(position, services.edgeVersions().selectVersion(query.mode()));

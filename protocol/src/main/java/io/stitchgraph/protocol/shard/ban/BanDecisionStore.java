@@ -1,20 +1,23 @@
 package io.stitchgraph.protocol.shard.ban;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.storage.edge.EdgeStore;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +29,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request that a client may send twice also leaves a <i>receipt</i> for each key: a decision under a key that no node
  * has. A write of nodes leaves a record that is no decision, so a salvage has those nodes without the labels.
- * Owned by the event loop.
+ *
+ * <p>A <i>note</i> is a record whose target has its version and a {@link BanNote}. Once a key has one, each of its later
+ * changes gets one, so the last note is that of the node's current state. Owned by the event loop.
  */
 public final class BanDecisionStore {
     private static final byte[] BAN = {'b'};
     private static final byte[] UNBAN = {'u'};
     private static final byte[] NEW_NODE = {'n'};
+    private static final byte NOTE = 'r';
     private static final byte[] TYPE = {'d'};
     private static final byte[] START = {};
 
@@ -54,6 +60,21 @@ public final class BanDecisionStore {
 
     public void addDecisions(WriteBatch.BanWrite write, boolean banned, long version) {
         addRecords(write.keys(), banned ? BAN : UNBAN, version);
+        write.notedKeys().stream()
+                .collect(Collectors.partitioningBy(
+                        WriteBatch.NotedKey::isRepeat,
+                        Collectors.mapping(noted -> write.keys().get(noted.index()), Collectors.toList())))
+                .forEach((isRepeat, keys) -> {
+                    if (!keys.isEmpty()) {
+                        var target = new ByteWriter()
+                                .writeByte(NOTE)
+                                .writeVarint(version)
+                                .writeBoolean(banned)
+                                .writeBoolean(isRepeat);
+                        write.note().encode(target);
+                        addRecords(keys, target.toByteArray(), version);
+                    }
+                });
     }
 
     public void addNewNodes(List<byte[]> keys, long version) {
@@ -72,7 +93,41 @@ public final class BanDecisionStore {
 
     /** Passes the decisions of those distinct keys that have one, or null if the store is damaged or closed. */
     public void readDecisions(List<byte[]> keys, Consumer<@Nullable Map<ByteBuffer, BanDecision>> callback) {
-        readSlice(keys, START, new HashMap<>(), callback);
+        readRecords(keys, found -> callback.accept(found == null ? null : found.getDecisions()));
+    }
+
+    /** Like {@link #readDecisions}, with the notes. */
+    public void readRecords(List<byte[]> keys, Consumer<@Nullable BanRecords> callback) {
+        readSlice(keys, START, new BanRecords(), callback);
+    }
+
+    /** Passes the changes of a slice with their notes, or null like readDecisions. */
+    public void addNotes(Slice<BanChange> changes, Consumer<@Nullable Slice<BanChange>> callback) {
+        readRecords(
+                selectNodeKeys(changes.items().stream().map(BanChange::node)),
+                found -> callback.accept(
+                        found == null
+                                ? null
+                                : new Slice<>(
+                                        changes.items().stream()
+                                                .map(found::addNoteTo)
+                                                .toList(),
+                                        changes.nextPosition())));
+    }
+
+    /** Like {@link #scanKeys}, for the bans that changed only the note of a banned node. */
+    public void scanRepeats(
+            long afterVersion, byte[] position, int limit, Consumer<@Nullable Slice<BanChange>> callback) {
+        scanRecords(
+                afterVersion,
+                position,
+                limit,
+                items -> items.filter(BanDecisionStore::isNote)
+                        .map(BanDecisionStore::decodeNote)
+                        .filter(BanRecords.StoredNote::isRepeat)
+                        .map(BanRecords.StoredNote::change)
+                        .toList(),
+                callback);
     }
 
     /** Passes the nodes that have a record after afterVersion among up to limit records, or null like readDecisions. */
@@ -124,10 +179,7 @@ public final class BanDecisionStore {
     }
 
     private void readSlice(
-            List<byte[]> keys,
-            byte[] position,
-            Map<ByteBuffer, BanDecision> decisions,
-            Consumer<@Nullable Map<ByteBuffer, BanDecision>> callback) {
+            List<byte[]> keys, byte[] position, BanRecords found, Consumer<@Nullable BanRecords> callback) {
         int keyCount = Math.min(keys.size(), EdgeStore.MAX_SOURCE_COUNT);
         records.readEdges(keys.subList(0, keyCount), invertVersion(0), position, Integer.MAX_VALUE, slice -> {
             if (slice == null) {
@@ -135,17 +187,35 @@ public final class BanDecisionStore {
                 return;
             }
             for (VersionedEdge stored : slice.items()) {
-                decisions.merge(ByteBuffer.wrap(stored.edge().source()), decodeRecord(stored), BanDecision::mergeWith);
+                if (isNote(stored)) {
+                    found.addNote(decodeNote(stored));
+                } else {
+                    found.addDecision(stored.edge().source(), decodeRecord(stored));
+                }
             }
             byte[] nextPosition = slice.nextPosition();
             if (nextPosition != null) {
-                readSlice(keys, nextPosition, decisions, callback);
+                readSlice(keys, nextPosition, found, callback);
             } else if (keyCount < keys.size()) {
-                readSlice(keys.subList(keyCount, keys.size()), START, decisions, callback);
+                readSlice(keys.subList(keyCount, keys.size()), START, found, callback);
             } else {
-                callback.accept(decisions);
+                callback.accept(found);
             }
         });
+    }
+
+    private static boolean isNote(VersionedEdge stored) {
+        return stored.edge().target()[0] == NOTE;
+    }
+
+    private static BanRecords.StoredNote decodeNote(VersionedEdge stored) {
+        var reader = new ByteReader(stored.edge().target());
+        reader.skipBytes(1);
+        long version = reader.readVarint();
+        boolean banned = reader.readBoolean();
+        boolean isRepeat = reader.readBoolean();
+        return new BanRecords.StoredNote(
+                new BanChange(stored.edge().source(), banned, version, BanNote.decode(reader)), isRepeat);
     }
 
     private static boolean isNewNode(VersionedEdge stored) {

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard.leader;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -13,6 +14,7 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
+import io.stitchgraph.protocol.shard.ban.BanRecords;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
 import io.stitchgraph.protocol.shard.log.ShardEntry;
 import io.stitchgraph.protocol.shard.log.ShardLog;
@@ -23,6 +25,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -34,8 +37,8 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>A round begins when every earlier ban write has its assignment in the log, so the decisions that it reads are
  *       complete, and its writes get a later version.
- *   <li>Writes share a key in a round only if they ask for the same state and none of them changes it. So a node's
- *       state changes at most once in a version.
+ *   <li>Writes share a key in a round only if they ask for the same state and none of them changes it or its note. So
+ *       each changes at most once in a version.
  *   <li>No write overtakes an earlier one that has one of its keys.
  *   <li>A write is decided only after its gateway has returned the ticket of its position in
  *       the queue. That proves that the request had not failed when it got that position, so a request that begins
@@ -99,6 +102,13 @@ final class BanQueue {
                                     .getOrDefault(receiptKeys.get(index), BanDecision.NONE)
                                     .getVersion(write.banned())
                             > 0;
+        }
+
+        boolean needsNote(int index, BanDecision previous, BanRecords records) {
+            BanNote current = records.findNote(keys.get(index).array(), Long.MAX_VALUE);
+            return previous.isBanned() == write.banned()
+                    ? write.banned() && write.note().supersedes(Objects.requireNonNullElse(current, BanNote.NONE))
+                    : current != null || !write.note().equals(BanNote.NONE);
         }
 
         boolean isConfirmed() {
@@ -235,15 +245,17 @@ final class BanQueue {
                 .map(ByteBuffer::array)
                 .toList();
         isReading = true;
-        log.getBanDecisions().readDecisions(keys, decisions -> {
+        log.getBanDecisions().readRecords(keys, records -> {
             isReading = false;
             if (isClosed) {
                 return;
             }
             roundTask.runWithin(isRoundRequested ? 0 : RETRY_NANOS);
             isRoundRequested = false;
-            if (decisions != null && addUnrecordedDecisions(keys, decisions) && addRemovals(round, decisions)) {
-                decideRound(round, decisions);
+            if (records != null
+                    && addUnrecordedDecisions(keys, records.getDecisions())
+                    && addRemovals(round, records.getDecisions())) {
+                decideRound(round, records);
             }
         });
     }
@@ -286,7 +298,8 @@ final class BanQueue {
         return true;
     }
 
-    private void decideRound(List<Waiter> round, Map<ByteBuffer, BanDecision> decisions) {
+    private void decideRound(List<Waiter> round, BanRecords records) {
+        Map<ByteBuffer, BanDecision> decisions = records.getDecisions();
         // A later attempt may have replaced a waiter while the decisions were read.
         round.removeIf(waiter -> !waiter.equals(waiters.get(waiter.write.writeId())));
         Map<ByteBuffer, Lock> locks = new HashMap<>();
@@ -310,7 +323,9 @@ final class BanQueue {
                     && waiter.keys.stream().allMatch(key -> locks.getOrDefault(key, lock) == lock)
                     && waiter.receiptKeys.stream().noneMatch(locks::containsKey);
             for (int index = 0; index < previous.size(); index++) {
-                boolean isExclusive = !isAdmitted || previous.get(index).isBanned() != banned;
+                boolean isExclusive = !isAdmitted
+                        || previous.get(index).isBanned() != banned
+                        || waiter.needsNote(index, previous.get(index), records);
                 locks.merge(
                         waiter.keys.get(index),
                         isExclusive ? Lock.EXCLUSIVE : lock,
@@ -320,22 +335,27 @@ final class BanQueue {
                 waiter.receiptKeys.forEach(key -> locks.put(key, Lock.EXCLUSIVE));
                 removeWaiter(waiter);
                 uncommittedWriteIds.add(waiter.write.writeId());
-                appendWrite.accept(waiter.caller, createBatch(waiter, previous, decisions));
+                appendWrite.accept(waiter.caller, createBatch(waiter, previous, records));
             }
         }
     }
 
-    private WriteBatch createBatch(Waiter waiter, List<BanDecision> previous, Map<ByteBuffer, BanDecision> decisions) {
+    private WriteBatch createBatch(Waiter waiter, List<BanDecision> previous, BanRecords records) {
         BanGroupRequest write = waiter.write;
         var changes = new ByteWriter();
         List<byte[]> keys = new ArrayList<>();
+        List<WriteBatch.NotedKey> notedKeys = new ArrayList<>();
         for (int index = 0; index < previous.size(); index++) {
-            if (waiter.isCopy(index, decisions)) {
+            if (waiter.isCopy(index, records.getDecisions())) {
                 continue;
             }
             BanGroupRequest.Target target = write.targets().get(index);
             if (previous.get(index).isBanned() != write.banned()) {
                 Bytes.wrap(target.change()).appendTo(changes);
+            }
+            if (waiter.needsNote(index, previous.get(index), records)) {
+                notedKeys.add(
+                        new WriteBatch.NotedKey(keys.size(), previous.get(index).isBanned() == write.banned()));
             }
             keys.add(target.key());
             if (!waiter.receiptKeys.isEmpty()) {
@@ -347,7 +367,7 @@ final class BanQueue {
                 write.resolvedVersion(),
                 Bytes.wrap(changes),
                 Bytes.EMPTY,
-                new WriteBatch.BanWrite(write.writeId(), write.banned(), keys));
+                new WriteBatch.BanWrite(write.writeId(), write.banned(), keys, write.note(), notedKeys));
     }
 
     private void removeWaiter(Waiter waiter) {

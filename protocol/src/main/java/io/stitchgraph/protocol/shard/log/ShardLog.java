@@ -26,6 +26,7 @@ import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.MergeRule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -154,6 +155,21 @@ public final class ShardLog {
     /** Returns every record of the store of bans, or null if it cannot be read. */
     public @Nullable EdgeSnapshot openBanSnapshot() {
         return banRecords.openSnapshot(WriteBatch.NO_LOOKUPS);
+    }
+
+    /** Returns true if this replica has applied the entries up to index, and every ban write of key among them has its assignment. */
+    public boolean hasAssignedBans(byte[] key, long index) {
+        long lastIndex = unversionedEntries.isEmpty()
+                ? cutIndex
+                : unversionedEntries.getLast().index();
+        return lastIndex >= index
+                && (!banFence.hasPendingWrites()
+                        || unversionedEntries.stream()
+                                .filter(entry -> entry.index() <= index)
+                                .flatMap(entry -> entry.batches().stream())
+                                .flatMap(batch -> Stream.ofNullable(batch.banWrite()))
+                                .flatMap(write -> write.keys().stream())
+                                .noneMatch(other -> Arrays.equals(key, other)));
     }
 
     public BanDecisionStore getBanDecisions() {

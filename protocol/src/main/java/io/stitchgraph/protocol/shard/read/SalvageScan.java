@@ -105,8 +105,7 @@ public final class SalvageScan {
         byte[] start = position.sourcePosition();
         int limit = GroupRequest.Scan.MAX_LIMIT;
         switch (position.source()) {
-            case LABEL_BANS ->
-                sendItems(index.listBanChanges(labelVersion, start, limit), SalvagedWrites::wrapBanChanges);
+            case LABEL_BANS -> sendBanChanges(index.listBanChanges(labelVersion, start, limit));
             case STORED_BANS ->
                 log.getBanDecisions()
                         .scanKeys(labelVersion, start, limit, keys -> sendBans(keys, this::streamStoredBans));
@@ -238,8 +237,12 @@ public final class SalvageScan {
                     .flatMap(
                             key -> toChanges.apply(key, decisions.getOrDefault(ByteBuffer.wrap(key), BanDecision.NONE)))
                     .toList();
-            sendItems(new Slice<>(changes, keys.nextPosition()), SalvagedWrites::wrapBanChanges);
+            sendBanChanges(new Slice<>(changes, keys.nextPosition()));
         });
+    }
+
+    private void sendBanChanges(Slice<BanChange> changes) {
+        log.getBanDecisions().addNotes(changes, noted -> sendItems(noted, SalvagedWrites::wrapBanChanges));
     }
 
     private <T> void sendItems(@Nullable Slice<T> slice, Function<List<T>, SalvagedWrites> toWrites) {

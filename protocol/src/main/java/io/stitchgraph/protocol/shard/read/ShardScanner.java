@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.shard.read;
 
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.LabeledNode;
@@ -44,6 +45,7 @@ public final class ShardScanner {
     private final DeltaFollower follower;
     private final ShardLog log;
     private final EdgeReadBarrier barrier;
+    private final BanRecordBarrier banBarrier;
     private final Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot;
     /** The scans that the edge store has. A repeated attempt must not add to its queue. */
     private final Set<Caller> runningScans = new HashSet<>();
@@ -54,6 +56,7 @@ public final class ShardScanner {
             DeltaFollower follower,
             ShardLog log,
             EdgeReadBarrier barrier,
+            BanRecordBarrier banBarrier,
             Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot) {
         this.salvageSnapshot = salvageSnapshot;
         this.context = context;
@@ -61,11 +64,17 @@ public final class ShardScanner {
         this.follower = follower;
         this.log = log;
         this.barrier = barrier;
+        this.banBarrier = banBarrier;
     }
 
     public void handleScan(Caller caller, GroupRequest.Scan scan) {
+        if (scan.kind() == GroupRequest.Scan.Kind.NODE_BAN_CHANGES || scan.kind() == GroupRequest.Scan.Kind.BAN_NOTE) {
+            runWhenReadable(caller, scan.version(), /* readsEdges= */ false, () -> awaitBanRecords(caller, scan));
+            return;
+        }
         boolean readsEdges = scan.kind() == GroupRequest.Scan.Kind.COMPONENT_EDGES
                 || scan.kind() == GroupRequest.Scan.Kind.ALL_EDGES
+                || scan.kind() == GroupRequest.Scan.Kind.NOTED_BAN_CHANGES
                 || scan.kind() == GroupRequest.Scan.Kind.BARE_NODES
                 || scan.kind() == GroupRequest.Scan.Kind.NEIGHBORS
                 || scan.kind() == GroupRequest.Scan.Kind.HUBS;
@@ -89,6 +98,15 @@ public final class ShardScanner {
                         runWithReverseEntries(caller, read);
                     }
                 });
+    }
+
+    private void awaitBanRecords(Caller caller, GroupRequest.Scan scan) {
+        try {
+            banBarrier.runWhenStored(
+                    caller, BanChangeScan.decodeKey(scan), scan.version(), () -> runScan(caller, scan));
+        } catch (CorruptDataException _) {
+            refuseCursor(caller);
+        }
     }
 
     private void runWhenReadable(Caller caller, long version, boolean readsEdges, Runnable task) {
@@ -208,8 +226,23 @@ public final class ShardScanner {
                                     scan.version(),
                                     nodes -> sendSlice(caller, nodes, BareNode::encode))
                             .start(index, scan.position());
-                case NODE_BAN_CHANGES -> sendSlice(caller, BanChangeScan.readSlice(index, scan), BanChange::encode);
-
+                case NODE_BAN_CHANGES ->
+                    BanChangeScan.readHistory(
+                            index,
+                            log.getBanDecisions(),
+                            scan,
+                            changes -> sendSlice(caller, changes, BanChange::encode));
+                case BAN_NOTE ->
+                    BanChangeScan.readNote(
+                            log.getBanDecisions(), scan, note -> sendSlice(caller, note, BanNote::encode));
+                case NOTED_BAN_CHANGES ->
+                    BanChangeScan.readShard(
+                            () -> follower.hasApplied(scan.version())
+                                    ? follower.getLabels().getIndex(scan.version())
+                                    : null,
+                            log.getBanDecisions(),
+                            scan,
+                            changes -> sendSlice(caller, changes, BanChange::encode));
                 case NEIGHBORS -> runWithReverseEntries(caller, () -> scanNeighbors(caller, scan));
                 case HUBS ->
                     runWithReverseEntries(

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.shard.ban;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -54,6 +55,7 @@ class BanFenceTest {
                 0,
                 true,
                 OptionalLong.empty(),
+                BanNote.NONE,
                 BanGroupRequest.NO_TICKET,
                 List.of());
         List<String> responses = new ArrayList<>();

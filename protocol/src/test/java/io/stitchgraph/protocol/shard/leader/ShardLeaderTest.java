@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.RecordingReplica;
@@ -235,6 +236,7 @@ class ShardLeaderTest {
                 /* removalVersion= */ 0,
                 banned,
                 OptionalLong.of(0),
+                BanNote.NONE,
                 ticket,
                 targets);
         server.runTask(() -> leader.handleBans(new Caller(server.context.messenger(), GATEWAY_ID, callId), attempt));

@@ -1,0 +1,41 @@
+package io.stitchgraph.cli.query;
+
+import io.stitchgraph.client.BanEvent;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.platform.TerminalText;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+
+/** The {@code bans} command. */
+@Command(
+        name = "bans",
+        description = "List a node's bans and unbans: version, time, action, reason, reference and token.")
+public final class BansCommand extends ListingCommand {
+    @Override
+    void printItems(StitchgraphClient client, String key, ReadMode mode) throws IOException {
+        printListing(client.listBans(key, mode), "changes", BansCommand::formatEvent, (json, event) -> {
+            json.writeStartObject();
+            json.writeNumberField("version", event.version());
+            json.writeStringField("time", event.time().toString());
+            json.writeBooleanField("banned", event.banned());
+            OutputOptions.writeNoteFields(json, event.reason(), event.reference(), event.tokenName());
+            json.writeEndObject();
+        });
+    }
+
+    private static String formatEvent(BanEvent event) {
+        return Stream.of(
+                        event.version(),
+                        event.time(),
+                        event.banned() ? "ban" : "unban",
+                        event.reason(),
+                        event.reference(),
+                        event.tokenName())
+                .map(value -> TerminalText.escapeText(Objects.toString(value, "")))
+                .collect(Collectors.joining("\t"));
+    }
+}

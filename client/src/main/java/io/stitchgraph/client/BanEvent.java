@@ -1,0 +1,23 @@
+package io.stitchgraph.client;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** An entry of a node's ban history: a ban, an unban, or a ban of the banned node with another reason or reference. */
+public record BanEvent(
+        long version,
+        Instant time,
+        boolean banned,
+        @Nullable String reason,
+        @Nullable String reference,
+        @Nullable String tokenName) {
+    static BanEvent decode(JsonObject json) {
+        return new BanEvent(
+                json.getLong("version"),
+                json.getTime("time"),
+                json.getBoolean("banned"),
+                json.findString("reason"),
+                json.findString("reference"),
+                json.findString("tokenName"));
+    }
+}

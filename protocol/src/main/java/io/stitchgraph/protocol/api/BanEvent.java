@@ -1,0 +1,6 @@
+package io.stitchgraph.protocol.api;
+
+import io.stitchgraph.core.BanChange;
+
+/** An entry of a node's ban history, with the time of its version. */
+public record BanEvent(BanChange change, long epochMillis) {}
