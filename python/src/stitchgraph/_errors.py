@@ -3,7 +3,9 @@
 from collections.abc import Sequence
 
 # With these codes the server has refused a request as a whole, so a write has stored nothing.
-REJECTION_CODES = frozenset({"INVALID_ARGUMENT", "UNAUTHENTICATED", "PERMISSION_DENIED", "PAYLOAD_TOO_LARGE"})
+REJECTION_CODES = frozenset(
+    {"INVALID_ARGUMENT", "UNAUTHENTICATED", "PERMISSION_DENIED", "FAILED_PRECONDITION", "PAYLOAD_TOO_LARGE"}
+)
 
 # With these codes the same call may succeed later, or on another server.
 TRANSIENT_CODES = frozenset({"RESOURCE_EXHAUSTED", "UNAVAILABLE", "DEADLINE_EXCEEDED", "CONNECTION_FAILED"})

@@ -33,7 +33,9 @@ public enum ErrorCode {
     /** HTTP 422: a search has reached more than its maxVisited nodes. */
     LIMIT_EXCEEDED,
     /** HTTP 410: retention has passed the version or the cursor of a read. */
-    VERSION_EXPIRED;
+    VERSION_EXPIRED,
+    /** HTTP 409: the cluster's state excludes the request, as a standby's does a write. */
+    FAILED_PRECONDITION;
 
     static ErrorCode fromName(String name) {
         return Arrays.stream(values())
@@ -48,6 +50,7 @@ public enum ErrorCode {
             case 401 -> UNAUTHENTICATED;
             case 403 -> PERMISSION_DENIED;
             case 410 -> VERSION_EXPIRED;
+            case 409 -> FAILED_PRECONDITION;
             case 413 -> PAYLOAD_TOO_LARGE;
             case 422 -> LIMIT_EXCEEDED;
             case 429 -> RESOURCE_EXHAUSTED;
@@ -70,6 +73,7 @@ public enum ErrorCode {
         return this == INVALID_ARGUMENT
                 || this == UNAUTHENTICATED
                 || this == PERMISSION_DENIED
+                || this == FAILED_PRECONDITION
                 || this == PAYLOAD_TOO_LARGE;
     }
 }

@@ -1501,6 +1501,7 @@ components:
                 PERMISSION_DENIED,
                 NOT_FOUND,
                 METHOD_NOT_ALLOWED,
+                FAILED_PRECONDITION,
                 PAYLOAD_TOO_LARGE,
                 UNSUPPORTED_MEDIA_TYPE,
                 MISDIRECTED_REQUEST,

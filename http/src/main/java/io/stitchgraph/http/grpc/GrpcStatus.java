@@ -16,7 +16,7 @@ record GrpcStatus(int code, String message) {
             case DEADLINE_EXCEEDED -> 4;
             case PERMISSION_DENIED -> 7;
             case RESOURCE_EXHAUSTED, PAYLOAD_TOO_LARGE, LIMIT_EXCEEDED -> 8;
-            case MISDIRECTED_REQUEST -> 9; // FAILED_PRECONDITION
+            case MISDIRECTED_REQUEST, FAILED_PRECONDITION -> 9;
             case NOT_FOUND, METHOD_NOT_ALLOWED, UNSUPPORTED_MEDIA_TYPE -> 12; // UNIMPLEMENTED
             case VERSION_EXPIRED -> 11; // OUT_OF_RANGE
             case INTERNAL -> 13;

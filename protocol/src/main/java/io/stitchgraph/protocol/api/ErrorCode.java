@@ -6,6 +6,8 @@ public enum ErrorCode {
     RESOURCE_EXHAUSTED,
     UNAVAILABLE,
     DEADLINE_EXCEEDED,
+    /** The cluster's state excludes the request, as a standby's does a write. */
+    FAILED_PRECONDITION,
     /** A search has reached more than its maxVisited nodes. */
     LIMIT_EXCEEDED,
     /** Retention has passed the version of a read. */
