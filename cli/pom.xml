@@ -36,6 +36,11 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-example</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <!-- target/lib receives stitchgraph.jar and every jar that its manifest names. -->

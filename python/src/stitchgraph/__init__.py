@@ -4,10 +4,13 @@ from stitchgraph._async_client import AsyncClient
 from stitchgraph._client import Client
 from stitchgraph._errors import SkippedNodesError, StitchgraphError, UnknownOutcomeError
 from stitchgraph._model import (
+    ChangeEvent,
+    ChangePage,
     Component,
     ComponentsResult,
     ConnectedResult,
     Edge,
+    MemberPage,
     NearestBan,
     Path,
     PathEdge,
@@ -19,12 +22,15 @@ from stitchgraph._options import ClientOptions
 
 __all__ = [
     "AsyncClient",
+    "ChangeEvent",
+    "ChangePage",
     "Client",
     "ClientOptions",
     "Component",
     "ComponentsResult",
     "ConnectedResult",
     "Edge",
+    "MemberPage",
     "NearestBan",
     "Path",
     "PathEdge",

@@ -8,7 +8,16 @@ from datetime import datetime
 from stitchgraph import _codec as codec
 from stitchgraph._call import Call
 from stitchgraph._errors import SkippedNodesError
-from stitchgraph._model import Component, ComponentsResult, ConnectedResult, PathResult, SearchLimits, WriteResult
+from stitchgraph._model import (
+    ChangePage,
+    Component,
+    ComponentsResult,
+    ConnectedResult,
+    MemberPage,
+    PathResult,
+    SearchLimits,
+    WriteResult,
+)
 from stitchgraph._options import ClientOptions, check_positive
 from stitchgraph._pool import StreamPool
 from stitchgraph._schema import stitchgraph_pb2 as schema
@@ -159,6 +168,52 @@ class AsyncClient:
         )
         response = await self._execute(schema.Request(find_path=search), "path_result", timeout_seconds)
         return codec.decode_path_result(response.path_result)
+
+    async def read_member_page(
+        self,
+        node: str | None = None,
+        *,
+        component_id: str | None = None,
+        cursor: str | None = None,
+        banned_only: bool = False,
+        limit: int | None = None,
+        max_lag_millis: int | None = None,
+        version: int | None = None,
+        timeout_seconds: float | None = None,
+    ) -> MemberPage:
+        """Reads the first page of the members of `node`'s component or of `component_id`, or the page at `cursor`."""
+        if [node, component_id, cursor].count(None) != 2:
+            raise ValueError("exactly one of node, component_id and cursor is required")
+        listing = schema.ListMembers(
+            node=None if node is None else codec.encode_key(node),
+            component_id=component_id,
+            cursor=cursor,
+            limit=limit,
+            banned_only=banned_only,
+            mode=codec.encode_read_mode(max_lag_millis, version),
+        )
+        response = await self._execute(schema.Request(list_members=listing), "member_page", timeout_seconds)
+        return codec.decode_member_page(response.member_page)
+
+    async def read_changes(
+        self,
+        *,
+        after_version: int | None = None,
+        cursor: str | None = None,
+        limit: int | None = None,
+        wait_millis: int = 0,
+        timeout_seconds: float | None = None,
+    ) -> ChangePage:
+        """Reads a page of the change feed after `after_version`, at `cursor`, or without either from a fresh version.
+
+        If there is no event yet, it waits up to `wait_millis`, which is added to the timeout.
+        """
+        if after_version is not None and cursor is not None:
+            raise ValueError(f"after_version={after_version} and cursor exclude each other")
+        read = schema.ReadChanges(after_version=after_version, cursor=cursor, limit=limit, wait_millis=wait_millis)
+        deadline = self._compute_deadline(timeout_seconds) + wait_millis / 1000
+        response = await self._execute_until(schema.Request(read_changes=read), "change_page", deadline)
+        return codec.decode_change_page(response.change_page)
 
     async def _change_bans(
         self, write: schema.WriteBans, based_on_version: int | None, timeout_seconds: float | None

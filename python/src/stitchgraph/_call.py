@@ -26,7 +26,8 @@ class Call:
         self._result_field = result_field
         self._deadline = deadline
         self._loop = asyncio.get_running_loop()
-        self._hedge_delay = min(failover_delay, (deadline - self._loop.time()) / 2)
+        wait_seconds = request.read_changes.wait_millis / 1000  # A healthy server may hold the response this long.
+        self._hedge_delay = wait_seconds + min(failover_delay, (deadline - wait_seconds - self._loop.time()) / 2)
         self._attempts: list[Attempt] = []
         self._next_attempt_time = 0.0
         self._backoff_seconds = 0.0

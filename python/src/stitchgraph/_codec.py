@@ -5,7 +5,17 @@ from datetime import datetime, timedelta, timezone
 from typing import Any
 
 from stitchgraph._errors import StitchgraphError
-from stitchgraph._model import Component, Edge, NearestBan, PathEdge, PathResult, SearchLimits
+from stitchgraph._model import (
+    ChangeEvent,
+    ChangePage,
+    Component,
+    Edge,
+    MemberPage,
+    NearestBan,
+    PathEdge,
+    PathResult,
+    SearchLimits,
+)
 from stitchgraph._schema import stitchgraph_pb2 as schema
 
 EdgeTuple = Edge | tuple[str | None, str | None] | tuple[str | None, str | None, str]
@@ -66,7 +76,7 @@ def decode_keys(keys: Iterable[bytes]) -> list[str]:
     return [key.decode() for key in keys]
 
 
-def decode_lag(result: schema.Connected | schema.Components | schema.PathResult) -> int | None:
+def decode_lag(result: schema.Connected | schema.Components | schema.PathResult | schema.MemberPage) -> int | None:
     return result.lag_millis if result.HasField("lag_millis") else None
 
 
@@ -79,6 +89,28 @@ def decode_components(nodes: Sequence[str], states: Sequence[schema.NodeState]) 
 
 def decode_path_result(result: schema.PathResult) -> PathResult:
     return PathResult(**_decode_path_fields(result.path), version=result.version, lag_millis=decode_lag(result))
+
+
+def decode_member_page(page: schema.MemberPage) -> MemberPage:
+    members = decode_keys(page.members)
+    return MemberPage(
+        members, page.component_id or None, page.size, page.next_cursor or None, page.version, decode_lag(page)
+    )
+
+
+def decode_change_page(page: schema.ChangePage) -> ChangePage:
+    events = list(map(_decode_change_event, page.events))
+    return ChangePage(events, page.resolved_version, page.latest_version, page.next_cursor)
+
+
+def _decode_change_event(event: schema.ChangeEvent) -> ChangeEvent:
+    if event.kind == "flagged":
+        return ChangeEvent(
+            event.kind, event.version, event.previous_component_id, event.previous_size, event.component_id
+        )
+    if event.kind == "ban":
+        return ChangeEvent(event.kind, event.version, node=event.node.decode(), banned=event.banned)
+    return ChangeEvent(event.kind, event.version)
 
 
 def _decode_search(state: schema.NodeState) -> NearestBan | StitchgraphError | None:

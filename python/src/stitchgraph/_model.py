@@ -112,6 +112,41 @@ class ComponentsResult:
 
 
 @dataclass(frozen=True)
+class MemberPage:
+    """Only a `next_cursor` of None ends a listing. `component_id` is None if the component does not exist."""
+
+    members: Sequence[str]
+    component_id: str | None
+    size: int
+    next_cursor: str | None
+    version: int
+    lag_millis: int | None
+
+
+@dataclass(frozen=True)
+class ChangeEvent:
+    """`kind` is "flagged" with the ids and `previous_size`, "ban" with `node` and `banned`, "loaded" or "removed"."""
+
+    kind: str
+    version: int
+    previous_component_id: str | None = None
+    previous_size: int | None = None
+    component_id: str | None = None
+    node: str | None = None
+    banned: bool | None = None
+
+
+@dataclass(frozen=True)
+class ChangePage:
+    """Every event up to `resolved_version` is in this page or an earlier one. `latest_version` was fresh."""
+
+    events: Sequence[ChangeEvent]
+    resolved_version: int
+    latest_version: int
+    next_cursor: str
+
+
+@dataclass(frozen=True)
 class ConnectedResult:
     """Its truth value is `connected`. `lag_millis` is None in a pinned read."""
 

@@ -15,6 +15,36 @@ class BansWritten(_message.Message):
     version: int
     def __init__(self, version: _Optional[int] = ..., skipped_nodes: _Optional[_Iterable[bytes]] = ..., blocked_nodes: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
+class ChangeEvent(_message.Message):
+    __slots__ = ["banned", "component_id", "kind", "node", "previous_component_id", "previous_size", "version"]
+    BANNED_FIELD_NUMBER: _ClassVar[int]
+    COMPONENT_ID_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    PREVIOUS_COMPONENT_ID_FIELD_NUMBER: _ClassVar[int]
+    PREVIOUS_SIZE_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    banned: bool
+    component_id: str
+    kind: str
+    node: bytes
+    previous_component_id: str
+    previous_size: int
+    version: int
+    def __init__(self, kind: _Optional[str] = ..., version: _Optional[int] = ..., previous_component_id: _Optional[str] = ..., previous_size: _Optional[int] = ..., component_id: _Optional[str] = ..., node: _Optional[bytes] = ..., banned: bool = ...) -> None: ...
+
+class ChangePage(_message.Message):
+    __slots__ = ["events", "latest_version", "next_cursor", "resolved_version"]
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    LATEST_VERSION_FIELD_NUMBER: _ClassVar[int]
+    NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    RESOLVED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[ChangeEvent]
+    latest_version: int
+    next_cursor: str
+    resolved_version: int
+    def __init__(self, events: _Optional[_Iterable[_Union[ChangeEvent, _Mapping]]] = ..., resolved_version: _Optional[int] = ..., latest_version: _Optional[int] = ..., next_cursor: _Optional[str] = ...) -> None: ...
+
 class Components(_message.Message):
     __slots__ = ["components", "lag_millis", "version"]
     COMPONENTS_FIELD_NUMBER: _ClassVar[int]
@@ -80,6 +110,38 @@ class FindVersion(_message.Message):
     EPOCH_MILLIS_FIELD_NUMBER: _ClassVar[int]
     epoch_millis: int
     def __init__(self, epoch_millis: _Optional[int] = ...) -> None: ...
+
+class ListMembers(_message.Message):
+    __slots__ = ["banned_only", "component_id", "cursor", "limit", "mode", "node"]
+    BANNED_ONLY_FIELD_NUMBER: _ClassVar[int]
+    COMPONENT_ID_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    MODE_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    banned_only: bool
+    component_id: str
+    cursor: str
+    limit: int
+    mode: ReadMode
+    node: bytes
+    def __init__(self, node: _Optional[bytes] = ..., component_id: _Optional[str] = ..., cursor: _Optional[str] = ..., limit: _Optional[int] = ..., banned_only: bool = ..., mode: _Optional[_Union[ReadMode, _Mapping]] = ...) -> None: ...
+
+class MemberPage(_message.Message):
+    __slots__ = ["component_id", "lag_millis", "members", "next_cursor", "size", "version"]
+    COMPONENT_ID_FIELD_NUMBER: _ClassVar[int]
+    LAG_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    component_id: str
+    lag_millis: int
+    members: _containers.RepeatedScalarFieldContainer[bytes]
+    next_cursor: str
+    size: int
+    version: int
+    def __init__(self, members: _Optional[_Iterable[bytes]] = ..., component_id: _Optional[str] = ..., size: _Optional[int] = ..., next_cursor: _Optional[str] = ..., version: _Optional[int] = ..., lag_millis: _Optional[int] = ...) -> None: ...
 
 class NearestBan(_message.Message):
     __slots__ = ["edge_version", "error", "lag_millis", "path"]
@@ -153,6 +215,18 @@ class PathResult(_message.Message):
     version: int
     def __init__(self, path: _Optional[_Union[Path, _Mapping]] = ..., version: _Optional[int] = ..., lag_millis: _Optional[int] = ...) -> None: ...
 
+class ReadChanges(_message.Message):
+    __slots__ = ["after_version", "cursor", "limit", "wait_millis"]
+    AFTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    WAIT_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    after_version: int
+    cursor: str
+    limit: int
+    wait_millis: int
+    def __init__(self, after_version: _Optional[int] = ..., cursor: _Optional[str] = ..., limit: _Optional[int] = ..., wait_millis: _Optional[int] = ...) -> None: ...
+
 class ReadComponents(_message.Message):
     __slots__ = ["mode", "nodes"]
     MODE_FIELD_NUMBER: _ClassVar[int]
@@ -180,10 +254,12 @@ class ReadMode(_message.Message):
     def __init__(self, max_lag_millis: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ["find_path", "find_version", "id", "read_components", "read_connected", "request_id", "timeout_millis", "write_bans", "write_edges"]
+    __slots__ = ["find_path", "find_version", "id", "list_members", "read_changes", "read_components", "read_connected", "request_id", "timeout_millis", "write_bans", "write_edges"]
     FIND_PATH_FIELD_NUMBER: _ClassVar[int]
     FIND_VERSION_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    LIST_MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    READ_CHANGES_FIELD_NUMBER: _ClassVar[int]
     READ_COMPONENTS_FIELD_NUMBER: _ClassVar[int]
     READ_CONNECTED_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
@@ -193,35 +269,41 @@ class Request(_message.Message):
     find_path: FindPath
     find_version: FindVersion
     id: int
+    list_members: ListMembers
+    read_changes: ReadChanges
     read_components: ReadComponents
     read_connected: ReadConnected
     request_id: str
     timeout_millis: int
     write_bans: WriteBans
     write_edges: WriteEdges
-    def __init__(self, id: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., request_id: _Optional[str] = ..., write_edges: _Optional[_Union[WriteEdges, _Mapping]] = ..., write_bans: _Optional[_Union[WriteBans, _Mapping]] = ..., read_connected: _Optional[_Union[ReadConnected, _Mapping]] = ..., read_components: _Optional[_Union[ReadComponents, _Mapping]] = ..., find_path: _Optional[_Union[FindPath, _Mapping]] = ..., find_version: _Optional[_Union[FindVersion, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., request_id: _Optional[str] = ..., write_edges: _Optional[_Union[WriteEdges, _Mapping]] = ..., write_bans: _Optional[_Union[WriteBans, _Mapping]] = ..., read_connected: _Optional[_Union[ReadConnected, _Mapping]] = ..., read_components: _Optional[_Union[ReadComponents, _Mapping]] = ..., find_path: _Optional[_Union[FindPath, _Mapping]] = ..., find_version: _Optional[_Union[FindVersion, _Mapping]] = ..., read_changes: _Optional[_Union[ReadChanges, _Mapping]] = ..., list_members: _Optional[_Union[ListMembers, _Mapping]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ["bans_written", "components", "connected", "edges_written", "error", "id", "path_result", "routing", "version_time"]
+    __slots__ = ["bans_written", "change_page", "components", "connected", "edges_written", "error", "id", "member_page", "path_result", "routing", "version_time"]
     BANS_WRITTEN_FIELD_NUMBER: _ClassVar[int]
+    CHANGE_PAGE_FIELD_NUMBER: _ClassVar[int]
     COMPONENTS_FIELD_NUMBER: _ClassVar[int]
     CONNECTED_FIELD_NUMBER: _ClassVar[int]
     EDGES_WRITTEN_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_PAGE_FIELD_NUMBER: _ClassVar[int]
     PATH_RESULT_FIELD_NUMBER: _ClassVar[int]
     ROUTING_FIELD_NUMBER: _ClassVar[int]
     VERSION_TIME_FIELD_NUMBER: _ClassVar[int]
     bans_written: BansWritten
+    change_page: ChangePage
     components: Components
     connected: Connected
     edges_written: EdgesWritten
     error: Error
     id: int
+    member_page: MemberPage
     path_result: PathResult
     routing: Routing
     version_time: VersionTime
-    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., edges_written: _Optional[_Union[EdgesWritten, _Mapping]] = ..., bans_written: _Optional[_Union[BansWritten, _Mapping]] = ..., connected: _Optional[_Union[Connected, _Mapping]] = ..., components: _Optional[_Union[Components, _Mapping]] = ..., routing: _Optional[_Union[Routing, _Mapping]] = ..., path_result: _Optional[_Union[PathResult, _Mapping]] = ..., version_time: _Optional[_Union[VersionTime, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., edges_written: _Optional[_Union[EdgesWritten, _Mapping]] = ..., bans_written: _Optional[_Union[BansWritten, _Mapping]] = ..., connected: _Optional[_Union[Connected, _Mapping]] = ..., components: _Optional[_Union[Components, _Mapping]] = ..., routing: _Optional[_Union[Routing, _Mapping]] = ..., path_result: _Optional[_Union[PathResult, _Mapping]] = ..., version_time: _Optional[_Union[VersionTime, _Mapping]] = ..., change_page: _Optional[_Union[ChangePage, _Mapping]] = ..., member_page: _Optional[_Union[MemberPage, _Mapping]] = ...) -> None: ...
 
 class Routing(_message.Message):
     __slots__ = ["cluster_id", "hash_seed", "server_id", "servers", "shards"]

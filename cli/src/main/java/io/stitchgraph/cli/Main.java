@@ -6,6 +6,7 @@ import io.stitchgraph.cli.importer.ImportCommand;
 import io.stitchgraph.cli.query.AuditCommand;
 import io.stitchgraph.cli.query.BanCommand;
 import io.stitchgraph.cli.query.BansCommand;
+import io.stitchgraph.cli.query.ChangesCommand;
 import io.stitchgraph.cli.query.ComponentCommand;
 import io.stitchgraph.cli.query.ConnectedCommand;
 import io.stitchgraph.cli.query.ExportCommand;
@@ -97,6 +98,7 @@ public final class Main {
                 ComponentCommand.class,
                 MembersCommand.class,
                 NeighborsCommand.class,
+                ChangesCommand.class,
                 PathCommand.class,
                 BanCommand.Ban.class,
                 BanCommand.Unban.class,

@@ -61,4 +61,11 @@ public interface AsyncStitchgraph {
     CompletableFuture<Page<VersionedEdge>> readNeighborPage(String node, int limit, ReadMode mode);
 
     CompletableFuture<Page<VersionedEdge>> readNextNeighborPage(String cursor, int limit);
+
+    CompletableFuture<Page<String>> readComponentMemberPage(
+            String componentId, boolean bannedOnly, int limit, ReadMode mode);
+
+    CompletableFuture<ChangePage> readChanges(long afterVersion, int limit, Duration maxWait);
+
+    CompletableFuture<ChangePage> readNextChanges(String cursor, int limit, Duration maxWait);
 }

@@ -170,10 +170,40 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
 
     @Override
     public CompletableFuture<Page<String>> readMemberPage(String node, boolean bannedOnly, int limit, ReadMode mode) {
+        return readFirstMemberPage("node", node, bannedOnly, limit, mode);
+    }
+
+    @Override
+    public CompletableFuture<Page<String>> readComponentMemberPage(
+            String componentId, boolean bannedOnly, int limit, ReadMode mode) {
+        return readFirstMemberPage("componentId", componentId, bannedOnly, limit, mode);
+    }
+
+    private CompletableFuture<Page<String>> readFirstMemberPage(
+            String name, String value, boolean bannedOnly, int limit, ReadMode mode) {
         String filter = bannedOnly ? "&bannedOnly=true" : "";
         return sendGet(
-                () -> appendReadMode("/v1/members?node=" + encodeParameter(node) + "&limit=" + limit + filter, mode),
+                () -> appendReadMode(
+                        "/v1/members?" + name + "=" + encodeParameter(value) + "&limit=" + limit + filter, mode),
                 ResponseDecoder::decodeMemberPage);
+    }
+
+    @Override
+    public CompletableFuture<ChangePage> readChanges(long afterVersion, int limit, Duration maxWait) {
+        return readChangePage("afterVersion", Long.toString(afterVersion), limit, maxWait);
+    }
+
+    @Override
+    public CompletableFuture<ChangePage> readNextChanges(String cursor, int limit, Duration maxWait) {
+        return readChangePage("cursor", cursor, limit, maxWait);
+    }
+
+    private CompletableFuture<ChangePage> readChangePage(String name, String value, int limit, Duration maxWait) {
+        return new AsyncStitchgraphClient(transport, settings.withWait(maxWait), allowPlaceholders)
+                .sendGet(
+                        () -> "/v1/changes?" + name + "=" + encodeParameter(value) + "&limit=" + limit + "&waitMillis="
+                                + maxWait.toMillis(),
+                        ChangePage::decode);
     }
 
     @Override

@@ -280,7 +280,7 @@ final class Call<T> {
         route.recordEndpoint(endpoint);
         HedgeDelay hedgeDelay = route.hedgeDelay();
         hedgeDelayNanos = hedgeDelay == null
-                ? transport.failoverDelayNanos
+                ? transport.failoverDelayNanos + settings.waitNanos()
                 : Math.min(hedgeDelay.getNanos(), settings.timeoutNanos() / 2);
         setTimer(hedgeDelayNanos, nowNanos);
         if (stream != null) {

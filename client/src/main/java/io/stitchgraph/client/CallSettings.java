@@ -9,35 +9,42 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestId empty for none
  * @param requiredVersion null for none
+ * @param waitNanos the part of timeoutNanos for which a healthy server may hold the response
  */
 record CallSettings(
         long timeoutNanos,
         int maxAttempts,
         String requestId,
         @Nullable CallListener listener,
-        @Nullable LongSupplier requiredVersion) {
+        @Nullable LongSupplier requiredVersion,
+        long waitNanos) {
     private static final int MAX_REQUEST_ID_LENGTH = 128;
 
     CallSettings(long timeoutNanos, int maxAttempts, String requestId, @Nullable CallListener listener) {
-        this(timeoutNanos, maxAttempts, requestId, listener, null);
+        this(timeoutNanos, maxAttempts, requestId, listener, null, 0);
     }
 
     CallSettings withRequiredVersion(LongSupplier version) {
-        return new CallSettings(timeoutNanos, maxAttempts, requestId, listener, version);
+        return new CallSettings(timeoutNanos, maxAttempts, requestId, listener, version, waitNanos);
+    }
+
+    CallSettings withWait(Duration maxWait) {
+        long nanos = Math.max(0, maxWait.toNanos());
+        return new CallSettings(timeoutNanos + nanos, maxAttempts, requestId, listener, requiredVersion, nanos);
     }
 
     CallSettings withSingleAttempt() {
-        return new CallSettings(timeoutNanos, 1, requestId, listener, requiredVersion);
+        return new CallSettings(timeoutNanos, 1, requestId, listener, requiredVersion, waitNanos);
     }
 
     CallSettings withTimeout(Duration timeout) {
         ClientOptions.requirePositive("timeoutMillis", timeout.toMillis());
-        return new CallSettings(timeout.toNanos(), maxAttempts, requestId, listener, requiredVersion);
+        return new CallSettings(timeout.toNanos(), maxAttempts, requestId, listener, requiredVersion, waitNanos);
     }
 
     CallSettings subtractElapsedTime(long elapsedNanos) {
         return new CallSettings(
-                Math.max(0, timeoutNanos - elapsedNanos), maxAttempts, requestId, listener, requiredVersion);
+                Math.max(0, timeoutNanos - elapsedNanos), maxAttempts, requestId, listener, requiredVersion, waitNanos);
     }
 
     CallSettings withRequestId(String newRequestId) {
@@ -45,6 +52,6 @@ record CallSettings(
             throw new IllegalArgumentException(
                     "requestId must be 1 to " + MAX_REQUEST_ID_LENGTH + " printable ASCII characters without spaces");
         }
-        return new CallSettings(timeoutNanos, maxAttempts, newRequestId, listener, requiredVersion);
+        return new CallSettings(timeoutNanos, maxAttempts, newRequestId, listener, requiredVersion, waitNanos);
     }
 }

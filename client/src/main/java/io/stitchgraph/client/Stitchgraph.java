@@ -113,4 +113,14 @@ public interface Stitchgraph {
     Page<VersionedEdge> readNeighborPage(String node, int limit, ReadMode mode);
 
     Page<VersionedEdge> readNextNeighborPage(String cursor, int limit);
+
+    /** Like {@link #readMemberPage}, for a component id. An id that no component has at that version has no members. */
+    Page<String> readComponentMemberPage(String componentId, boolean bannedOnly, int limit, ReadMode mode);
+
+    /** Reads up to limit (1 to 100,000) events of the change feed after afterVersion. If there is none yet, it waits up to
+     * maxWait (at most a minute), which is added to the timeout. */
+    ChangePage readChanges(long afterVersion, int limit, Duration maxWait);
+
+    /** Like {@link #readChanges}, from the nextCursor of a page. */
+    ChangePage readNextChanges(String cursor, int limit, Duration maxWait);
 }

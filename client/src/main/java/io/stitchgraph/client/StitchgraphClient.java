@@ -210,11 +210,35 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.readNextNeighborPage(cursor, limit));
     }
 
+    @Override
+    public Page<String> readComponentMemberPage(String componentId, boolean bannedOnly, int limit, ReadMode mode) {
+        return transport.await(() -> async.readComponentMemberPage(componentId, bannedOnly, limit, mode));
+    }
+
+    @Override
+    public ChangePage readChanges(long afterVersion, int limit, Duration maxWait) {
+        return transport.await(() -> async.readChanges(afterVersion, limit, maxWait));
+    }
+
+    @Override
+    public ChangePage readNextChanges(String cursor, int limit, Duration maxWait) {
+        return transport.await(() -> async.readNextChanges(cursor, limit, maxWait));
+    }
+
     /** Iterates over all members of node's component at one version, in constant memory. */
     public PageIterator<String> listMembers(String node, boolean bannedOnly, ReadMode mode) {
+        return createMemberIterator(readMemberPage(node, bannedOnly, PageIterator.FIRST_LIMIT, mode));
+    }
+
+    /** Like {@link #listMembers}, for a component id. */
+    public PageIterator<String> listComponentMembers(String componentId, boolean bannedOnly, ReadMode mode) {
+        return createMemberIterator(readComponentMemberPage(componentId, bannedOnly, PageIterator.FIRST_LIMIT, mode));
+    }
+
+    private PageIterator<String> createMemberIterator(Page<String> firstPage) {
         return new PageIterator<>(
                 transport,
-                readMemberPage(node, bannedOnly, PageIterator.FIRST_LIMIT, mode),
+                firstPage,
                 MAX_MEMBER_PAGE_LIMIT,
                 (cursor, limit, affinity) ->
                         async.requestPage("/v1/members", cursor, limit, affinity, ResponseDecoder::decodeMemberPage));

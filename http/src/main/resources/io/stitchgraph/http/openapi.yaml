@@ -235,6 +235,34 @@ paths:
               schema: { $ref: "#/components/schemas/VersionTime" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/changes:
+    get:
+      operationId: readChanges
+      summary: Reads one page of the change feed, which lists each event once, in version order.
+      parameters:
+        - name: afterVersion
+          in: query
+          description: The feed starts after this version. Without it and without a cursor, it starts at a fresh version.
+          schema: { $ref: "#/components/schemas/Version" }
+          example: 0
+        - name: cursor
+          in: query
+          description: The nextCursor of the previous page, instead of afterVersion.
+          schema: { type: string }
+        - $ref: "#/components/parameters/limit"
+        - name: waitMillis
+          in: query
+          description: How long to wait for an event if there is none yet. timeoutMillis does not include it.
+          schema: { type: integer, minimum: 0, maximum: 60000, default: 0 }
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The page, which may be empty.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/ChangePage" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/hubs:
     get:
       operationId: listHubs
@@ -1110,6 +1138,25 @@ components:
       properties:
         version: { type: integer, format: int64 }
         time: { type: string, format: date-time, description: When the version was committed. It may be rounded up. }
+    ChangePage:
+      type: object
+      required: [events, resolvedVersion, latestVersion, nextCursor]
+      properties:
+        events: { type: array, items: { $ref: "#/components/schemas/ChangeEvent" } }
+        resolvedVersion: { $ref: "#/components/schemas/Version", description: Every event up to it is in this page or an earlier one. }
+        latestVersion: { $ref: "#/components/schemas/Version", description: A version that was fresh during the request. }
+        nextCursor: { type: string }
+    ChangeEvent:
+      type: object
+      required: [kind, version]
+      properties:
+        kind: { type: string, enum: [flagged, ban, loaded, removed] }
+        version: { $ref: "#/components/schemas/Version" }
+        previousComponentId: { type: string, description: "In flagged, the component of the previous version, which had no ban." }
+        previousSize: { $ref: "#/components/schemas/Count", description: "In flagged, the size of that component." }
+        componentId: { type: string, description: "In flagged, the merged component, which has a ban." }
+        node: { $ref: "#/components/schemas/Key", description: Only in ban. }
+        banned: { type: boolean, description: "In ban, the node's new state." }
     HubList:
       type: object
       required: [hubs, version]

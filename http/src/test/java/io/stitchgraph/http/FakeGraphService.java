@@ -7,12 +7,15 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.core.block.BlockHasher;
+import io.stitchgraph.core.delta.ChangeEvent;
 import io.stitchgraph.platform.StepDurations;
 import io.stitchgraph.protocol.api.BanEvent;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.BanStates;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ChangePage;
+import io.stitchgraph.protocol.api.ChangeQuery;
 import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
@@ -117,6 +120,16 @@ class FakeGraphService implements GraphService {
     public void readTime(ReadMode mode, long timeoutMillis, Callback<VersionTime> callback) {
         long readVersion = mode instanceof ReadMode.Pinned(long pinnedVersion) ? pinnedVersion : version;
         complete(timeoutMillis, callback, () -> new VersionTime(readVersion, readVersion * 1000));
+    }
+
+    @Override
+    public void readChanges(ChangeQuery query, long timeoutMillis, Callback<ChangePage> callback) {
+        List<ChangeEvent> events = List.of(
+                new ChangeEvent.Flagged(1, 7, 3, 4),
+                new ChangeEvent.Ban(2, "account:1".getBytes(UTF_8), true),
+                new ChangeEvent.Switch(3, /* isRemoval= */ false),
+                new ChangeEvent.Switch(4, /* isRemoval= */ true));
+        complete(timeoutMillis, callback, () -> new ChangePage(events, 4, 5, "next", label -> "c" + label));
     }
 
     @Override

@@ -17,6 +17,7 @@ public final class Oracle {
     private final IdChecker idChecker;
     private final AnswerChecker answerChecker;
     private final PathChecker pathChecker;
+    private final FeedChecker feedChecker;
 
     /** Takes the history once all exports and operations have been added to it. */
     public Oracle(StoredHistory history, Findings findings) {
@@ -32,6 +33,7 @@ public final class Oracle {
         idChecker = new IdChecker(findings);
         answerChecker = new AnswerChecker(history, referenceGraph, idChecker, findings);
         pathChecker = new PathChecker(history, referenceGraph, findings);
+        feedChecker = new FeedChecker(history, referenceGraph, findings);
     }
 
     /** The removal of a node is a decision that it is not banned, so a ban that is based on an earlier version skips it. */
@@ -79,6 +81,7 @@ public final class Oracle {
     public void checkBulkLoad(BulkLoad load, Object evidence) {
         edgeWriteChecker.checkLoad(load, evidence);
         removalChecker.addLoad(load);
+        feedChecker.addLoad(load);
     }
 
     /** Takes every valid ban write, whatever its outcome, in any order. */
@@ -102,5 +105,13 @@ public final class Oracle {
     /** Applies the rules that need every answer. */
     public void finishAnswerChecks() {
         idChecker.checkPeriods(referenceGraph.getPeriods());
+    }
+
+    /**
+     * Takes all pages that one consumer has read after afterVersion. It must follow every load, and answers that name the id
+     * of every component.
+     */
+    public void checkFeed(long afterVersion, long resolvedVersion, List<FeedEvent> events, Object evidence) {
+        feedChecker.checkFeed(afterVersion, resolvedVersion, events, evidence);
     }
 }

@@ -46,6 +46,9 @@ public final class ReferenceGraph {
      */
     public record Component(IdPeriod period, int size, int bannedCount, int edgeCount, Set<Integer> shardIds) {}
 
+    /** part had no ban before version, in which it has merged into the component of period, which has one. */
+    record Flag(long version, Component part, IdPeriod period) {}
+
     /** A union-find element. A link is never changed, so the links up to a version give that version's components. */
     private static final class Node {
         final TreeMap<Long, Component> history = new TreeMap<>();
@@ -79,6 +82,7 @@ public final class ReferenceGraph {
     private final @Nullable ReferenceGraph previous;
 
     private final List<IdPeriod> periods;
+    private final List<Flag> flags;
     private int largestSize;
 
     private ReferenceGraph(StoredHistory.Segment segment, @Nullable ReferenceGraph previous) {
@@ -86,6 +90,7 @@ public final class ReferenceGraph {
         graph = segment.export();
         startVersion = segment.startVersion();
         periods = previous == null ? new ArrayList<>() : previous.periods;
+        flags = previous == null ? new ArrayList<>() : previous.flags;
         var changesByVersion = new TreeMap<Long, List<Change>>();
         BiConsumer<Long, Change> addChange = (version, change) -> changesByVersion
                 .computeIfAbsent(Math.max(version, startVersion), _ -> new ArrayList<>())
@@ -152,6 +157,10 @@ public final class ReferenceGraph {
                 components.stream().mapToLong(Component::size).sum(),
                 components.size(),
                 components.stream().mapToLong(Component::size).max().orElse(0));
+    }
+
+    List<Flag> getFlags() {
+        return flags;
     }
 
     List<IdPeriod> getPeriods() {
@@ -227,10 +236,11 @@ public final class ReferenceGraph {
                 .map(Component::period)
                 .toList();
         previousParts.forEach(part -> part.period().endVersion = version);
-        recordComponent(
-                root,
-                candidates.size() == 1 ? candidates.getFirst() : new IdPeriod(version, candidates, false),
-                version);
+        IdPeriod period = candidates.size() == 1 ? candidates.getFirst() : new IdPeriod(version, candidates, false);
+        recordComponent(root, period, version);
+        previousParts.stream()
+                .filter(part -> part.bannedCount() == 0 && root.bannedCount > 0 && root.size > part.size())
+                .forEach(part -> flags.add(new Flag(version, part, period)));
     }
 
     private void recordComponent(Node root, IdPeriod period, long version) {

@@ -8,6 +8,7 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.oracle.BanWrite;
 import io.stitchgraph.oracle.BulkLoad;
+import io.stitchgraph.oracle.FeedEvent;
 import io.stitchgraph.oracle.GraphTotals;
 import io.stitchgraph.oracle.ListingKind;
 import io.stitchgraph.oracle.Outcome;
@@ -78,6 +79,9 @@ record History(
 
     /** check passes the answer of a search to the oracle, with origin as its evidence. */
     record SearchAnswer(String origin, long version, BiConsumer<PathChecker, String> check) implements Answer {}
+
+    /** The events that one consumer has read after afterVersion, which are complete up to version. */
+    record FeedAnswer(String origin, long afterVersion, long version, List<FeedEvent> events) implements Answer {}
 
     record DryRunAnswer(String origin, long version, Removal.Selector selector, long edgeCount) implements Answer {}
 

@@ -67,6 +67,11 @@ final class HistoryChecker {
             checkAnswer(oracle, answer);
         }
         oracle.finishAnswerChecks();
+        for (Answer answer : answers) {
+            if (answer instanceof History.FeedAnswer feed) {
+                oracle.checkFeed(feed.afterVersion(), feed.version(), feed.events(), feed.origin());
+            }
+        }
     }
 
     /** The answers must have a whole export of the version before each removal. */
@@ -111,6 +116,7 @@ final class HistoryChecker {
             case History.SearchAnswer search -> search.check().accept(oracle.getPathChecker(), search.origin());
             case History.DryRunAnswer dryRun ->
                 oracle.checkDryRun(dryRun.selector(), version, dryRun.edgeCount(), dryRun);
+            case History.FeedAnswer _ -> {} // It needs the ids of all other answers.
             case AuditAnswer audit -> checker.checkTotals(version, audit.totals(), audit);
             case NodeAnswer node -> {
                 checker.checkComponent(node.key(), version, node.componentId(), node.size(), node);

@@ -23,6 +23,7 @@ final class Simulation {
 
     private static final double OPERATIONS_PROBABILITY = 0.5;
     private static final double REMOVALS_PROBABILITY = 0.6;
+    private static final double FEED_PROBABILITY = 0.5;
     private static final double TARGETED_FAULTS_PROBABILITY = 0.5;
     private static final double LEGACY_RUNS_PROBABILITY = 0.25;
 
@@ -33,6 +34,7 @@ final class Simulation {
 
     private final SplittableRandom targetRandom;
     private final SplittableRandom removalRandom;
+    private final SplittableRandom feedRandom;
 
     /** Whether the seed may have operations, {@link TargetedFaults} and {@link LegacyRuns}. */
     private final boolean hasExtensions;
@@ -66,6 +68,7 @@ final class Simulation {
         operationRandom = new SplittableRandom(~seed);
         targetRandom = new SplittableRandom(~seed).split();
         removalRandom = new SplittableRandom(seed).split().split();
+        feedRandom = new SplittableRandom(~seed).split().split();
         hasOperations = hasExtensions && Draws.drawChance(operationRandom, OPERATIONS_PROBABILITY);
         random = new SplittableRandom(seed);
         config = SimulationConfig.drawConfig(random.split(), possibleFaults);
@@ -131,6 +134,9 @@ final class Simulation {
         } else if (hasExtensions && Draws.drawChance(removalRandom, REMOVALS_PROBABILITY)) {
             removals.startRemovals();
         }
+        FeedConsumer feed = hasExtensions && Draws.drawChance(feedRandom, FEED_PROBABILITY)
+                ? new FeedConsumer(cluster, client, feedRandom, 0)
+                : null;
         cluster.getScheduler().runFor(config.duration());
 
         faults.stopFaults();
@@ -149,6 +155,7 @@ final class Simulation {
                 () -> "these files are deleted: " + LeftoverFiles.listPaths(cluster),
                 RECOVERY_TIMEOUT,
                 () -> LeftoverFiles.listPaths(cluster).isEmpty());
+        long feedEventCount = feed == null ? 0 : feed.finishReading().size();
         workload.listNeighborsOfTargets();
         new FinalAudit(cluster, client).runAudit();
         if (hasOperations || removals.hasStarted()) {
@@ -158,6 +165,7 @@ final class Simulation {
         Map<String, Long> counters = new TreeMap<>(cluster.sumCounters());
         counters.putAll(operations.getCounters());
         counters.putAll(removals.getCounters());
+        counters.put("feed_events", feedEventCount);
         List<Long> gapTimes = client.getVersions().listGapTimes();
         faults.getRecoveryCauses().checkGaps(gapTimes);
         counters.put("version_gaps", (long) gapTimes.size());

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bans",
         description = "List a node's bans and unbans: version, time, action, reason, reference and token.")
-public final class BansCommand extends ListingCommand {
+public final class BansCommand extends NodeListingCommand {
     @Override
     void printItems(StitchgraphClient client, String key, ReadMode mode) throws IOException {
         printListing(client.listBans(key, mode), "changes", BansCommand::formatEvent, (json, event) -> {

@@ -19,7 +19,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** A command that lists something of one node. It streams the listing, so its memory does not depend on its length. */
@@ -46,9 +45,6 @@ abstract class ListingCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output;
 
-    @Parameters(paramLabel = "NODE", description = "A node key.")
-    private String node;
-
     @Option(names = "--limit", paramLabel = "N", description = "Stop after N items. By default all are listed.")
     private long limit = Long.MAX_VALUE;
 
@@ -59,7 +55,7 @@ abstract class ListingCommand implements Callable<Integer> {
         }
         checkOptions(command.commandLine());
         try (StitchgraphClient client = connection.createClient()) {
-            printItems(client, node, read.resolveReadMode(client));
+            printItems(client, read.resolveReadMode(client));
         }
         output.flush();
         return 0;
@@ -68,7 +64,10 @@ abstract class ListingCommand implements Callable<Integer> {
     /** Throws a {@link ParameterException} for an invalid option of the subclass. */
     void checkOptions(CommandLine commandLine) {}
 
-    abstract void printItems(StitchgraphClient client, String key, ReadMode mode) throws IOException;
+    /** Returns the node or the component id that the command names. */
+    abstract String getSubject();
+
+    abstract void printItems(StitchgraphClient client, ReadMode mode) throws IOException;
 
     final void printEdges(PageIterator<VersionedEdge> edges) throws IOException {
         printListing(edges, "edges", ListingCommand::formatEdge, (json, edge) -> {
@@ -99,7 +98,7 @@ abstract class ListingCommand implements Callable<Integer> {
             return;
         }
         String summary = page.componentId() == null
-                ? escapeText(node) + " does not exist"
+                ? escapeText(getSubject()) + " does not exist"
                 : "component " + page.componentId() + ": " + TerminalText.formatCount(page.size(), "node");
         output.printNote(summary + " (" + read.formatVersion(page.version(), page.lagMillis()) + ")");
         writeItems(items, item -> output.printLine(formatter.apply(item)));

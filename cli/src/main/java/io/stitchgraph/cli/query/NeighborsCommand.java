@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "neighbors",
         description = "List the edges that start or end at a node: source, target, type and first version.")
-public final class NeighborsCommand extends ListingCommand {
+public final class NeighborsCommand extends NodeListingCommand {
     @Override
     void printItems(StitchgraphClient client, String key, ReadMode mode) throws IOException {
         printEdges(client.listNeighbors(key, mode));

@@ -70,6 +70,7 @@ class DocumentationExamplesTest {
                 "docs/client.md",
                 "docs/modelling.md",
                 "docs/cli.md",
+                "docs/changes.md",
                 "docs/import.md",
                 "docs/backup.md",
                 "docs/removal.md",

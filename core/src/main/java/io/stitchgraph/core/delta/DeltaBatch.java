@@ -37,9 +37,20 @@ public final class DeltaBatch {
     public final int[] lengths = new int[CAPACITY];
 
     private final int shardCount;
+    private final FlagListener flagListener;
     private long selectedLabel;
 
+    /** Receives the records of {@link DeltaWriter#writeFlag}, which change no label and so are not in the arrays. */
+    interface FlagListener {
+        void handleFlag(long previousLabel, long previousSize, long label);
+    }
+
     public DeltaBatch(int shardCount) {
+        this(shardCount, (_, _, _) -> {});
+    }
+
+    DeltaBatch(int shardCount, FlagListener flagListener) {
+        this.flagListener = flagListener;
         this.shardCount = shardCount;
     }
 
@@ -62,6 +73,11 @@ public final class DeltaBatch {
                 kinds[count] = BAN_CHANGE;
                 bannedCounts[count] = reader.readBoolean() ? 1 : 0;
                 readBytes(reader, Keys.checkLength(reader.readVarint()), count++);
+            } else if (header == DeltaWriter.FLAG_HEADER) {
+                flagListener.handleFlag(
+                        Labels.checkLabel(reader.readVarint(), shardCount),
+                        reader.readVarint(),
+                        Labels.checkLabel(selectedLabel, shardCount));
             } else {
                 readLabelRecord(reader, kind, value, count++);
             }

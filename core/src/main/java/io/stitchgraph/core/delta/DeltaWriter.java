@@ -21,6 +21,9 @@ import java.util.Arrays;
  *                                       a rotated summary of the selected label, on the shard of the period
  * varint(SUMMARY) varint(0) varint(length) shard set
  *                                       a rotation marker, on the home shard: the label's summaries are rotated from now on
+ * varint(FLAG_HEADER) varint(label) varint(size)
+ *                                       label, which had that size and no ban, has merged into the selected one, which has a
+ *                                       ban. It is on the home shard of label, and only the change feed reads it.
  * varint(BAN_HEADER) boolean varint(keyLength) key
  *                                       a ban change, after all other records
  * </pre>
@@ -38,6 +41,9 @@ public final class DeltaWriter {
 
     /** The header of a node with an empty key, which cannot exist. */
     static final int BAN_HEADER = 0;
+
+    /** The header of a link to {@link Labels#NONE}, which cannot exist. */
+    static final int FLAG_HEADER = LINK;
 
     /** The size of a component of two new nodes. */
     public static final int PAIR_SIZE = 2;
@@ -121,6 +127,13 @@ public final class DeltaWriter {
         int offset = bytes.getLength();
         bytes.writeLong(PAIR_SUMMARY_HEADER | (long) shardsLength << 16 | shards << 24);
         addRecord(Labels.getHomeShard(label), label, offset, offset + 3 + shardsLength);
+    }
+
+    /** previousLabel may equal label. */
+    public void writeFlag(long previousLabel, long previousSize, long label) {
+        int offset = bytes.getLength();
+        bytes.writeVarint(FLAG_HEADER).writeVarint(previousLabel).writeVarint(previousSize);
+        addRecord(Labels.getHomeShard(previousLabel), label, offset, bytes.getLength());
     }
 
     /** The key is in the input. */

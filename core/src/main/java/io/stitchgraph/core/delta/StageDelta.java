@@ -26,10 +26,12 @@ public sealed interface StageDelta {
      *
      * @param chunkCount the chunks in the shard's log
      * @param inlineChunks those that follow them, and are stored only in this delta
+     * @param isRemoval false for a bulk load
      */
-    record Activate(long stageId, long operationId, int chunkCount, List<byte[]> inlineChunks) implements StageDelta {
+    record Activate(long stageId, long operationId, int chunkCount, List<byte[]> inlineChunks, boolean isRemoval)
+            implements StageDelta {
         public Activate(long stageId, long operationId, int chunkCount) {
-            this(stageId, operationId, chunkCount, List.of());
+            this(stageId, operationId, chunkCount, List.of(), false);
         }
     }
 
@@ -41,7 +43,8 @@ public sealed interface StageDelta {
             return null;
         }
         deltas.skipBytes(1);
-        return switch (deltas.readVarintBelow(FIRST_TAG + 3) - FIRST_TAG) {
+        int kind = deltas.readVarintBelow(FIRST_TAG + 4) - FIRST_TAG;
+        return switch (kind) {
             case 0 -> new Reserve(deltas.readVarint32(), deltas.readVarint32());
             case 1 -> new Drop();
             default ->
@@ -49,7 +52,8 @@ public sealed interface StageDelta {
                         deltas.readVarint(),
                         deltas.readLong(),
                         deltas.readVarint32(),
-                        deltas.hasRemaining() ? deltas.readList(ByteReader::readBytes) : List.of());
+                        deltas.hasRemaining() ? deltas.readList(ByteReader::readBytes) : List.of(),
+                        /* isRemoval= */ kind == 3);
         };
     }
 
@@ -59,8 +63,13 @@ public sealed interface StageDelta {
             case Reserve(int firstSequence, int labelCount) ->
                 writer.writeByte(FIRST_TAG).writeVarint(firstSequence).writeVarint(labelCount);
             case Drop() -> writer.writeByte(FIRST_TAG + 1);
-            case Activate(long stageId, long operationId, int chunkCount, List<byte[]> inlineChunks) -> {
-                writer.writeByte(FIRST_TAG + 2)
+            case Activate(
+                    long stageId,
+                    long operationId,
+                    int chunkCount,
+                    List<byte[]> inlineChunks,
+                    boolean isRemoval) -> {
+                writer.writeByte(FIRST_TAG + (isRemoval ? 3 : 2))
                         .writeVarint(stageId)
                         .writeLong(operationId)
                         .writeVarint(chunkCount);

@@ -31,11 +31,17 @@ final class MergeApplier {
 
     private final ByteWriter labelBodies = new ByteWriter();
 
+    private boolean writesFlags;
+
     MergeApplier(StitcherState state, MergeGraph graph) {
         this.state = state;
         this.window = state.window;
         this.graph = graph;
         this.heavySummaries = new HeavySummaries(state);
+    }
+
+    void enableFlags() {
+        writesFlags = true;
     }
 
     /** Returns the heavy components that changed. */
@@ -108,6 +114,9 @@ final class MergeApplier {
             throw new IllegalStateException("label=%d has bannedCount=%d and size=%d at version=%d"
                     .formatted(label, bannedCount, size, state.version));
         }
+        if (bannedCount > 0 && writesFlags && graph.getNextMember(root) != root) {
+            writeFlags(batch, deltas, root, label);
+        }
         int bodyOffset = labelBodies.getLength();
         labelBodies.writeByte((int) Labels.NONE).writeVarint(size).writeVarint(bannedCount);
         int shardsOffset = labelBodies.getLength();
@@ -130,6 +139,17 @@ final class MergeApplier {
         }
         state.largestComponents.addComponent(label, size, bannedCount);
         state.componentCount++;
+    }
+
+    /** Flags each component of a merged set that existed without a ban in the previous version. */
+    private void writeFlags(ChangeBatch batch, DeltaWriter deltas, int root, long label) {
+        int vertex = root;
+        do {
+            if (batch.labels[vertex] != Labels.NONE && batch.bannedCounts[vertex] == 0) {
+                deltas.writeFlag(batch.labels[vertex], batch.sizes[vertex], label);
+            }
+            vertex = graph.getNextMember(vertex);
+        } while (vertex != root);
     }
 
     private long createLabel(ChangeBatch batch, int root) {

@@ -63,6 +63,14 @@ public final class Stitcher {
         return stitcher;
     }
 
+    /**
+     * Makes later versions list the flagged components for the change feed. A version that a release before 0.6.0 logged
+     * must reproduce its deltas, which have none. A checkpoint does not hold this setting.
+     */
+    public void enableFlags() {
+        applier.enableFlags();
+    }
+
     /** Returns the oldest resolvedVersion that the changes of the next version may have. */
     public long getWindowFloor() {
         return state.window.getFloor();

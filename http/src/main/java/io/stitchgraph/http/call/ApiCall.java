@@ -229,7 +229,7 @@ public abstract class ApiCall {
         if (auditLine != null) {
             auditLine.write(getRequestId(), error, context.workers());
         }
-        if (durationNanos >= SlowRequestLog.THRESHOLD_NANOS && route != null && route != Route.EXPORT) {
+        if (durationNanos >= SlowRequestLog.THRESHOLD_NANOS && route != null && !route.isLongRunning()) {
             boolean isBulk = route.isBulkRead() || getBodyBytes() > MAX_INLINE_BODY_BYTES;
             if (!isBulk || durationNanos >= SlowRequestLog.BULK_THRESHOLD_NANOS) {
                 context.statistics().slowRequestLog.logRequest(getRequestId(), route, error, trace, context.workers());

@@ -7,11 +7,16 @@ import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ChangePage;
+import io.stitchgraph.protocol.api.ChangeQuery;
 import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.NearestBanQuery;
+import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.PathQuery;
 import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
@@ -21,12 +26,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Runs the calls that both protocols offer, from a decoded request to its result. Stateless; each method runs on the
  * call's HTTP thread.
  */
 public final class GraphCalls {
+    public static final int DEFAULT_PAGE_LIMIT = 1_000;
+    public static final int MAX_PAGE_LIMIT = 100_000;
+
     /** The memory that the result and the response take for each requested node, besides its key. */
     private static final int RESULT_BYTES_PER_NODE = 160;
 
@@ -163,6 +172,38 @@ public final class GraphCalls {
                 () -> Read.start(call, mode, format, read));
     }
 
+    /** The call's timeout does not include the wait for an event. */
+    public void readChanges(ApiCall call, ChangeQuery query, Consumer<ChangePage> handler) {
+        call.getReservation().reserveListing(query.limit());
+        call.callService(
+                callback -> service.readChanges(query, call.getRemainingMillis() + query.waitMillis(), callback),
+                handler);
+    }
+
+    /** start receives the read mode of each attempt. */
+    public void listMembers(
+            ApiCall call,
+            Function<ReadMode, ListingStart> start,
+            int limit,
+            ReadMode mode,
+            Read.Format<Page<byte[]>> format) {
+        readPage(call, start, limit, mode, format, service::listMembers);
+    }
+
+    public <T> void readPage(
+            ApiCall call,
+            Function<ReadMode, ListingStart> start,
+            int limit,
+            ReadMode mode,
+            Read.Format<Page<T>> format,
+            Listing<T> listing) {
+        call.getReservation().reserveListing(limit);
+        Read.Call<Page<T>> read = (readMode, timeoutMillis, callback) ->
+                listing.start(start.apply(readMode), limit, timeoutMillis, callback);
+        List<byte[]> keys = start.apply(mode) instanceof ListingStart.Node node ? List.of(node.key()) : List.of();
+        storedKeyCheck.checkKeys(call, mode, keys, _ -> "node", () -> Read.start(call, mode, format, read));
+    }
+
     private void readNodes(ApiCall call, List<byte[]> keys, ReadMode mode, Read.Format<Components> format) {
         ServiceLink link = call.context.selectLink(keys.size());
         Read.start(
@@ -180,5 +221,10 @@ public final class GraphCalls {
 
     private static void reserveResults(ApiCall call, List<byte[]> keys) {
         call.getReservation().reserveBytes((long) keys.size() * RESULT_BYTES_PER_NODE);
+    }
+
+    /** A method of the service that reads one page. */
+    public interface Listing<T> {
+        void start(ListingStart start, int limit, long timeoutMillis, Callback<Page<T>> callback);
     }
 }

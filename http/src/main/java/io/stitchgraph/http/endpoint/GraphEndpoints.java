@@ -11,7 +11,7 @@ import io.stitchgraph.http.request.Times;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.BanEvent;
-import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ChangeQuery;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.GraphService;
@@ -21,14 +21,11 @@ import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.VersionTime;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The writes, reads, listings and export of the API. Stateless; each method runs on the exchange's HTTP thread. */
 public final class GraphEndpoints {
-    private static final int DEFAULT_PAGE_LIMIT = 1_000;
-    private static final int MAX_PAGE_LIMIT = 100_000;
     private static final int DEFAULT_HUB_LIMIT = 20;
 
     private static final Read.Format<Connected> CONNECTED = GraphJson.createReadFormat(
@@ -156,6 +153,22 @@ public final class GraphEndpoints {
         }
     }
 
+    void readChanges(Query query, Exchange exchange) {
+        if (query.hasParameter("cursor")) {
+            query.refuseCombination("cursor", "afterVersion");
+        }
+        var changeQuery = new ChangeQuery(
+                query.hasParameter("afterVersion") ? query.getLong("afterVersion", 0, Query.MAX_VERSION, 0) : null,
+                query.hasParameter("cursor") ? query.getString("cursor") : null,
+                (int) query.getLong("limit", 1, ChangeQuery.MAX_LIMIT, ChangeQuery.DEFAULT_LIMIT),
+                query.getLong("waitMillis", 0, ChangeQuery.MAX_WAIT_MILLIS, 0));
+        calls.readChanges(
+                exchange,
+                changeQuery,
+                page -> exchange.respondWithFields(
+                        page.events().size(), json -> ChangeJson.writePageFields(json, page)));
+    }
+
     void listHubs(Query query, Exchange exchange) {
         int limit = (int) query.getLong("limit", 1, Hubs.MAX_LIMIT, DEFAULT_HUB_LIMIT);
         Hubs.Order order = switch (query.hasParameter("order") ? query.getString("order") : "degree") {
@@ -190,16 +203,10 @@ public final class GraphEndpoints {
         new ExportStream(service, exchange, query.getTimeoutMillis(), cluster, shardId).start(content, mode);
     }
 
-    private <T> void readPage(Query query, Exchange exchange, Read.Format<Page<T>> format, Listing<T> listing) {
-        int limit = (int) query.getLong("limit", 1, MAX_PAGE_LIMIT, DEFAULT_PAGE_LIMIT);
-        Function<ReadMode, ListingStart> start = parseListingStart(query);
-        exchange.getReservation().reserveListing(limit);
-        Read.Call<Page<T>> call =
-                (mode, timeoutMillis, callback) -> listing.start(start.apply(mode), limit, timeoutMillis, callback);
-        List<byte[]> keys = query.hasParameter("node") ? List.of(query.getKey("node")) : List.of();
-        ReadMode readMode = query.getReadMode();
-        calls.storedKeyCheck.checkKeys(
-                exchange, readMode, keys, _ -> "node", () -> Read.start(exchange, readMode, format, call));
+    private <T> void readPage(
+            Query query, Exchange exchange, Read.Format<Page<T>> format, GraphCalls.Listing<T> listing) {
+        int limit = (int) query.getLong("limit", 1, GraphCalls.MAX_PAGE_LIMIT, GraphCalls.DEFAULT_PAGE_LIMIT);
+        calls.readPage(exchange, parseListingStart(query), limit, query.getReadMode(), format, listing);
     }
 
     private Function<ReadMode, ListingStart> parseListingStart(Query query) {
@@ -220,9 +227,5 @@ public final class GraphEndpoints {
         }
         byte[] key = query.getKey("node");
         return mode -> new ListingStart.Node(key, bannedOnly, mode);
-    }
-
-    private interface Listing<T> {
-        void start(ListingStart start, int limit, long timeoutMillis, Callback<Page<T>> callback);
     }
 }

@@ -239,7 +239,7 @@ final class GraphJson {
         writeTextField(json, "type", edge.type());
     }
 
-    private static void writeTextField(JsonGenerator json, String name, byte[] text) throws IOException {
+    static void writeTextField(JsonGenerator json, String name, byte[] text) throws IOException {
         json.writeFieldName(name);
         json.writeUTF8String(text, 0, text.length);
     }

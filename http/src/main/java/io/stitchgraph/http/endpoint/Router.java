@@ -35,6 +35,7 @@ public record Router(
             case NEIGHBORS -> graph.listNeighbors(query, exchange);
             case BAN_CHANGES -> graph.listBanChanges(query, exchange);
             case VERSION -> graph.findVersion(query, exchange);
+            case CHANGES -> graph.readChanges(query, exchange);
             case HUBS -> graph.listHubs(query, exchange);
             case EXPORT -> graph.exportGraph(query, exchange);
             case STATUS -> operator.getStatus(exchange);

@@ -10,17 +10,22 @@ import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.http.call.GraphCalls;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.EdgeItems;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.SearchRequests;
 import io.stitchgraph.keys.KeyValidator;
+import io.stitchgraph.protocol.api.ChangeQuery;
+import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.NearestBanQuery;
 import io.stitchgraph.protocol.api.PathQuery;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.schema.FindPath;
 import io.stitchgraph.schema.FindVersion;
+import io.stitchgraph.schema.ListMembers;
+import io.stitchgraph.schema.ReadChanges;
 import io.stitchgraph.schema.ReadComponents;
 import io.stitchgraph.schema.ReadConnected;
 import io.stitchgraph.schema.Request;
@@ -31,6 +36,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * Decodes and validates one Request of the schema: first its envelope, then its call. Like {@code JsonReader} it
@@ -47,6 +54,8 @@ final class ProtobufRequest {
     record KeyRead(List<byte[]> keys, ReadMode mode) {}
 
     record PathRead(PathQuery query, ReadMode mode) {}
+
+    record MemberRead(Function<ReadMode, ListingStart> start, int limit, ReadMode mode) {}
 
     private interface Decoder<T> {
         T decode() throws IOException;
@@ -118,7 +127,9 @@ final class ProtobufRequest {
                             Request.READ_CONNECTED_FIELD_NUMBER,
                             Request.READ_COMPONENTS_FIELD_NUMBER,
                             Request.FIND_VERSION_FIELD_NUMBER,
-                            Request.FIND_PATH_FIELD_NUMBER -> skipCall(field);
+                            Request.FIND_PATH_FIELD_NUMBER,
+                            Request.READ_CHANGES_FIELD_NUMBER,
+                            Request.LIST_MEMBERS_FIELD_NUMBER -> skipCall(field);
                     default -> throw createUnknownFieldRefusal("the request");
                 }
             }
@@ -314,6 +325,70 @@ final class ProtobufRequest {
             }
             checkCount("nodes", keys.size(), 1, SearchRequests.MAX_START_COUNT);
             return new PathRead(new PathQuery(keys, target, limits.build()), mode);
+        });
+    }
+
+    ChangeQuery readChangeQuery() {
+        return decodeCall(() -> {
+            Long afterVersion = null;
+            String cursor = null;
+            long limit = ChangeQuery.DEFAULT_LIMIT;
+            long waitMillis = 0;
+            for (int field = nextField(); field != 0; field = nextField()) {
+                switch (field) {
+                    case ReadChanges.AFTER_VERSION_FIELD_NUMBER ->
+                        afterVersion = readNumber("after_version", 0, Query.MAX_VERSION);
+                    case ReadChanges.CURSOR_FIELD_NUMBER -> cursor = new String(readBytes("cursor"), ISO_8859_1);
+                    case ReadChanges.LIMIT_FIELD_NUMBER -> limit = readNumber("limit", 1, ChangeQuery.MAX_LIMIT);
+                    case ReadChanges.WAIT_MILLIS_FIELD_NUMBER ->
+                        waitMillis = readNumber("wait_millis", 0, ChangeQuery.MAX_WAIT_MILLIS);
+                    default -> throw createUnknownFieldRefusal("read_changes");
+                }
+            }
+            if (afterVersion != null && cursor != null) {
+                throw ApiException.createInvalidArgument("cursor cannot be combined with after_version");
+            }
+            return new ChangeQuery(afterVersion, cursor, (int) limit, waitMillis);
+        });
+    }
+
+    MemberRead readMemberRead() {
+        return decodeCall(() -> {
+            List<BiFunction<Boolean, ReadMode, ListingStart>> starts = new ArrayList<>();
+            long limit = GraphCalls.DEFAULT_PAGE_LIMIT;
+            boolean bannedOnly = false;
+            ReadMode mode = ReadMode.FRESH;
+            for (int field = nextField(); field != 0; field = nextField()) {
+                switch (field) {
+                    case ListMembers.NODE_FIELD_NUMBER -> {
+                        byte[] key = checkText(readBytes("node"), KeyValidator.MAX_KEY_BYTES, "node", NO_INDEX, "");
+                        starts.add((filter, readMode) -> new ListingStart.Node(key, filter, readMode));
+                    }
+                    case ListMembers.COMPONENT_ID_FIELD_NUMBER -> {
+                        String componentId = new String(readBytes("component_id"), ISO_8859_1);
+                        starts.add((filter, readMode) -> new ListingStart.ComponentId(componentId, filter, readMode));
+                    }
+                    case ListMembers.CURSOR_FIELD_NUMBER -> {
+                        var cursor = new ListingStart.Cursor(new String(readBytes("cursor"), ISO_8859_1));
+                        starts.add((_, _) -> cursor);
+                    }
+                    case ListMembers.LIMIT_FIELD_NUMBER -> limit = readNumber("limit", 1, GraphCalls.MAX_PAGE_LIMIT);
+                    case ListMembers.BANNED_ONLY_FIELD_NUMBER -> bannedOnly = readVarint("banned_only") != 0;
+                    case ListMembers.MODE_FIELD_NUMBER -> mode = readMode();
+                    default -> throw createUnknownFieldRefusal("list_members");
+                }
+            }
+            if (starts.size() != 1) {
+                throw ApiException.createInvalidArgument(
+                        "list_members must have exactly one of node, component_id and cursor");
+            }
+            boolean filter = bannedOnly;
+            Function<ReadMode, ListingStart> start =
+                    readMode -> starts.getFirst().apply(filter, readMode);
+            if (start.apply(mode) instanceof ListingStart.Cursor && (bannedOnly || !(mode instanceof ReadMode.Fresh))) {
+                throw ApiException.createInvalidArgument("cursor cannot be combined with banned_only or mode");
+            }
+            return new MemberRead(start, (int) limit, mode);
         });
     }
 

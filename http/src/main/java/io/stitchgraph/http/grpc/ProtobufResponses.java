@@ -5,16 +5,19 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.core.delta.ChangeEvent;
 import io.stitchgraph.http.call.Read;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.ChangePage;
 import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphPath;
 import io.stitchgraph.protocol.api.NearestBan;
+import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.api.VersionTime;
@@ -27,6 +30,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the responses of a stream, each with its gRPC prefix. Thread-safe. */
@@ -120,6 +124,40 @@ final class ProtobufResponses {
                         .setVersionTime(io.stitchgraph.schema.VersionTime.newBuilder()
                                 .setVersion(result.version())
                                 .setEpochMillis(result.epochMillis())));
+    }
+
+    static Read.Format<Page<byte[]>> createMemberFormat(long id) {
+        return new Read.Format<>(page -> page.items().size(), (page, lagMeter) -> {
+            var message = io.stitchgraph.schema.MemberPage.newBuilder()
+                    .setComponentId(Objects.requireNonNullElse(page.componentId(), ""))
+                    .setSize(page.size())
+                    .setNextCursor(Objects.requireNonNullElse(page.nextCursor(), ""))
+                    .setVersion(page.stamp().version());
+            page.items().forEach(key -> message.addMembers(UnsafeByteOperations.unsafeWrap(key)));
+            long lagMillis = lagMeter.applyAsLong(page.stamp());
+            if (lagMillis != ReadStamp.NO_LAG) {
+                message.setLagMillis((int) lagMillis);
+            }
+            return encodeResponse(id, Response.newBuilder().setMemberPage(message));
+        });
+    }
+
+    static ByteBuf encodeChangePage(long id, ChangePage page) {
+        var message = io.stitchgraph.schema.ChangePage.newBuilder()
+                .setResolvedVersion(page.resolvedVersion())
+                .setLatestVersion(page.latestVersion())
+                .setNextCursor(page.nextCursor());
+        for (ChangeEvent event : page.events()) {
+            var item = message.addEventsBuilder().setKind(event.getKindName()).setVersion(event.version());
+            if (event instanceof ChangeEvent.Flagged flagged) {
+                item.setPreviousComponentId(page.componentIds().apply(flagged.previousLabel()))
+                        .setPreviousSize(flagged.previousSize())
+                        .setComponentId(page.componentIds().apply(flagged.label()));
+            } else if (event instanceof ChangeEvent.Ban ban) {
+                item.setNode(UnsafeByteOperations.unsafeWrap(ban.key())).setBanned(ban.banned());
+            }
+        }
+        return encodeResponse(id, Response.newBuilder().setChangePage(message));
     }
 
     static ByteBuf encodeError(long id, ApiException refusal) {

@@ -107,6 +107,8 @@ final class StreamCall extends ApiCall {
             case Request.READ_COMPONENTS_FIELD_NUMBER -> Route.COMPONENTS;
             case Request.FIND_PATH_FIELD_NUMBER -> Route.PATHS;
             case Request.FIND_VERSION_FIELD_NUMBER -> Route.VERSION;
+            case Request.READ_CHANGES_FIELD_NUMBER -> Route.CHANGES;
+            case Request.LIST_MEMBERS_FIELD_NUMBER -> Route.MEMBERS;
             default -> throw ApiException.createInvalidArgument("call is required");
         };
         authorizeCall(stream.getValidSession());
@@ -149,6 +151,17 @@ final class StreamCall extends ApiCall {
             case PATHS -> {
                 ProtobufRequest.PathRead read = request.readPathRead();
                 calls.findPath(this, read.query(), read.mode(), ProtobufResponses.createPathFormat(id));
+            }
+            case CHANGES ->
+                calls.readChanges(
+                        this,
+                        request.readChangeQuery(),
+                        page -> encodeAndSend(
+                                page.events().size(), () -> ProtobufResponses.encodeChangePage(id, page)));
+            case MEMBERS -> {
+                ProtobufRequest.MemberRead read = request.readMemberRead();
+                calls.listMembers(
+                        this, read.start(), read.limit(), read.mode(), ProtobufResponses.createMemberFormat(id));
             }
             default -> throw new IllegalStateException("route=" + route + " is not a call of the stream");
         }

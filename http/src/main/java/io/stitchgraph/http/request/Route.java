@@ -31,6 +31,7 @@ public enum Route {
     NEIGHBORS("GET", "/v1/neighbors", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     BAN_CHANGES("GET", "/v1/bans", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     VERSION("GET", "/v1/version", Role.READ, "time", "version"),
+    CHANGES("GET", "/v1/changes", Role.READ, "afterVersion", "cursor", "limit", "waitMillis"),
     HUBS("GET", "/v1/hubs", Role.READ, "limit", "order", "version", "maxLagMillis"),
     EXPORT("GET", "/v1/export", Role.READ, "content", "shard", "version"),
     STATUS("GET", "/v1/status", Role.READ),
@@ -146,6 +147,11 @@ public enum Route {
                 || this == HUBS
                 || this == METRICS
                 || this == CONSOLE;
+    }
+
+    /** Returns whether the client decides how long the call takes, so that it is never slow. */
+    public boolean isLongRunning() {
+        return this == EXPORT || this == CHANGES;
     }
 
     public boolean acceptsBody() {

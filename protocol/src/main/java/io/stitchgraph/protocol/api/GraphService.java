@@ -57,6 +57,9 @@ public interface GraphService {
     /** Reads the time of the version that mode selects. */
     void readTime(ReadMode mode, long timeoutMillis, Callback<VersionTime> callback);
 
+    /** Reads a page of the change feed. It needs every shard. timeoutMillis includes the query's waitMillis. */
+    void readChanges(ChangeQuery query, long timeoutMillis, Callback<ChangePage> callback);
+
     /** Reads the first limit nodes in order. It needs every shard. */
     void readHubs(Hubs.Order order, int limit, ReadMode mode, long timeoutMillis, Callback<Hubs> callback);
 

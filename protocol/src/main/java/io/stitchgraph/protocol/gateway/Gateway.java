@@ -10,6 +10,8 @@ import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.BanStates;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ChangePage;
+import io.stitchgraph.protocol.api.ChangeQuery;
 import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
@@ -37,6 +39,7 @@ import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.CheckActivity;
 import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.listing.FeedRead;
 import io.stitchgraph.protocol.gateway.listing.HubFinder;
 import io.stitchgraph.protocol.gateway.listing.ListingCursor;
 import io.stitchgraph.protocol.gateway.listing.Listings;
@@ -110,6 +113,7 @@ public final class Gateway implements GraphService {
     private final Admission batchReads;
     private final Admission versionChecks;
     private final Admission scans;
+    private final Admission feeds;
 
     public Gateway(ServerContext context, VersionSource readVersions, Administration administration) {
         this.context = context;
@@ -125,6 +129,7 @@ public final class Gateway implements GraphService {
         batchReads = new Admission(context, "reads");
         versionChecks = new Admission(context, "checks of a required version");
         scans = new Admission(context, "listings");
+        feeds = new Admission(context, "reads of the change feed");
     }
 
     public Searches getSearches() {
@@ -302,6 +307,11 @@ public final class Gateway implements GraphService {
                 Admission.REQUEST_COST,
                 MAX_READ_COST,
                 timeoutMillis);
+    }
+
+    @Override
+    public void readChanges(ChangeQuery query, long timeoutMillis, Callback<ChangePage> callback) {
+        feeds.startRequest(new FeedRead(services, query, callback), MIN_LISTING_COST, MAX_LISTING_COST, timeoutMillis);
     }
 
     @Override

@@ -132,7 +132,12 @@ public sealed interface GroupRequest extends Message
             /** BAN_CHANGES with their notes, and then the bans after the version in label that changed only a note. */
             NOTED_BAN_CHANGES,
             /** The nodes with the most edges after the version in label. It can answer with a string, like NEIGHBORS. */
-            HUBS
+            HUBS,
+            /**
+             * The events of the change feed from the {@link FeedPosition} in position, without its shard, up to version; label
+             * is ignored.
+             */
+            CHANGES
         }
 
         /** Returns a position of NEIGHBORS. */

@@ -66,6 +66,17 @@ public final class MetadataBarrier {
         });
     }
 
+    /** Like {@link #runIfReadable(Request, long, Runnable)}, but also fails request if afterVersion exceeds readVersion. */
+    public void runIfReadable(Request<?> request, long afterVersion, long readVersion, Runnable onReadable) {
+        if (afterVersion > readVersion) {
+            request.fail(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "afterVersion=%d is above version %d".formatted(afterVersion, readVersion));
+        } else {
+            runIfReadable(request, afterVersion, onReadable);
+        }
+    }
+
     /** The metadata must cover version. Only a version below the metadata's own needs a search. */
     public boolean isSkipped(long version) {
         return version
@@ -76,7 +87,7 @@ public final class MetadataBarrier {
     }
 
     /** Metadata from before a gap covers the versions that the gap withholds. The history arrives with the first frame. */
-    private @Nullable VersionGap findGap(long version) {
+    public @Nullable VersionGap findGap(long version) {
         VersionGap gap = view.getRecoveryEpochs().findGap(version);
         return gap != null ? gap : view.getMetadata().content().findGap(version);
     }

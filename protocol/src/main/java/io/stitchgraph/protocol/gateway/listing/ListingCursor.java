@@ -4,9 +4,7 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.message.GroupRequest;
-import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,15 +56,12 @@ public record ListingCursor(
                 .writeVarint(label)
                 .writeVarint(version);
         writer.writeVarint(listedCount).writeList(openShards, OpenShard::encode).writeVarint(minUnopenedShardId);
-        writer.writeLong(partitioner.hashKey(writer.getArray(), 0, writer.getLength()));
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+        return CursorText.format(writer, partitioner);
     }
 
     /** Returns null if text is not a cursor of this cluster. */
     static @Nullable ListingCursor parse(String text, Partitioner partitioner) {
-        try {
-            byte[] bytes = Base64.getUrlDecoder().decode(text);
-            var reader = new ByteReader(bytes);
+        return CursorText.parse(text, partitioner, reader -> {
             if (reader.readByte() != FORMAT_VERSION) {
                 return null;
             }
@@ -77,12 +72,9 @@ public record ListingCursor(
             int shardCount = partitioner.getShardCount();
             List<OpenShard> openShards = reader.readList(shardReader -> OpenShard.decode(shardReader, shardCount));
             int minUnopenedShardId = reader.readVarintBelow(shardCount + 1);
-            boolean isIntact = partitioner.hashKey(bytes, 0, reader.getPosition()) == reader.readLong();
-            return isIntact && label > 0 && Labels.getHomeShard(label) < shardCount && !reader.hasRemaining()
+            return label > 0 && Labels.getHomeShard(label) < shardCount
                     ? new ListingCursor(kind, label, version, listedCount, openShards, minUnopenedShardId)
                     : null;
-        } catch (IllegalArgumentException | CorruptDataException _) {
-            return null;
-        }
+        });
     }
 }

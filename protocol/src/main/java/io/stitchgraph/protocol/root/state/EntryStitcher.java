@@ -193,6 +193,9 @@ final class EntryStitcher {
                 resolved.add(new RootCommand.SkipVersions(gap));
             } else if (command instanceof RootCommand.MetadataCommand other) {
                 version += other instanceof RootCommand.SetRestore ? 1 : 0;
+                if (other instanceof RootCommand.RaiseClusterVersion) {
+                    stitcher.enableFlags();
+                }
                 resolved.add(other);
             } else if (command instanceof RootCommand.ChangeOperation(OperationChange.ChangeBlocks request)) {
                 applyBlockChange(request);

@@ -95,7 +95,8 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
                                                 request.chunkCounts()[shardId],
                                                 any instanceof StageRequest.SwitchRemoval removal
                                                         ? removal.inlineChunks().get(shardId)
-                                                        : List.of()),
+                                                        : List.of(),
+                                                any instanceof StageRequest.SwitchRemoval),
                                         stitcher.applySwitch(version + 1, request.changes())));
             }
             case StageRequest.DropStage _

@@ -88,6 +88,9 @@ public final class RootState {
         times = stored.times();
         placement = stored.placement();
         version = stored.version();
+        if (metadata.getClusterVersion() > 0) {
+            stitcher.enableFlags();
+        }
         entryStitcher = new EntryStitcher(
                 stitcher,
                 backlogs,

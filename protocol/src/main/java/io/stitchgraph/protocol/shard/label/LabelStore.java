@@ -17,6 +17,7 @@ import io.stitchgraph.storage.history.DeltaBlock;
 import io.stitchgraph.storage.history.DeltaHistory;
 import io.stitchgraph.storage.history.HistoryChecksum;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -278,6 +279,38 @@ public final class LabelStore implements Scrubber.Target {
                                 ? new Slice<>(
                                         Stream.ofNullable(finder.getSummary()).toList(), null)
                                 : null));
+    }
+
+    /**
+     * Runs task on the history's worker with the consecutive blocks after afterVersion: all up to {@link #getVersion}, or a
+     * prefix of about maxBytes. Passes its result to onDone, or nothing if the history has a gap after afterVersion.
+     */
+    public <T> void scanBlocks(
+            long afterVersion, int maxBytes, Function<ShardUpdate, T> task, Consumer<Optional<T>> onDone) {
+        long storedVersion = durableVersion;
+        long lastVersion = version;
+        List<DeltaBlock> newerBlocks = List.copyOf(unsyncedBlocks);
+        useHistory(
+                history -> {
+                    List<DeltaBlock> blocks = new ArrayList<>();
+                    long readVersion = afterVersion;
+                    if (afterVersion < storedVersion) {
+                        history.readBlocksAfter(afterVersion, maxBytes).stream()
+                                .takeWhile(block -> block.version() <= storedVersion)
+                                .forEach(blocks::add);
+                        if (blocks.isEmpty()) {
+                            return Optional.<T>empty();
+                        }
+                        readVersion = blocks.getLast().version();
+                    }
+                    if (readVersion >= storedVersion) {
+                        blocks.addAll(newerBlocks);
+                        readVersion = lastVersion;
+                    }
+                    return Optional.of(task.apply(ShardUpdate.createPrefix(
+                            shardId, afterVersion, blocks, readVersion, ShardUpdate.UNKNOWN_CUT, maxBytes)));
+                },
+                onDone);
     }
 
     /** Passes the checksum of all blocks up to maxVersion, or nothing if a gap hides it. maxVersion must not exceed {@link #getVersion}. */

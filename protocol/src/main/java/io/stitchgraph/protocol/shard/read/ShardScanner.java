@@ -8,6 +8,7 @@ import io.stitchgraph.core.LabeledNode;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.core.delta.ChangeEvent;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.ByteReader;
@@ -161,6 +162,12 @@ public final class ShardScanner {
         if (scan.kind() == GroupRequest.Scan.Kind.SUMMARY) {
             follower.getLabels()
                     .searchSummary(scan.label(), scan.version(), found -> sendSlice(caller, found, Summary::encode));
+        } else if (scan.kind() == GroupRequest.Scan.Kind.CHANGES) {
+            ChangeScan.readSlice(
+                    follower.getLabels(),
+                    context.settings().shardCount(),
+                    scan,
+                    events -> sendSlice(caller, events, ChangeEvent::encode));
         } else if (scan.kind() == GroupRequest.Scan.Kind.SALVAGE) {
             scanSalvage(caller, scan);
         } else if (scan.kind() == GroupRequest.Scan.Kind.UNSHIPPED_EDGES) {

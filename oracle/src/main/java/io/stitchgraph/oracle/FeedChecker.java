@@ -1,0 +1,80 @@
+package io.stitchgraph.oracle;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Compares what a consumer of the change feed has received with a replay of the history. */
+final class FeedChecker {
+    private final StoredHistory history;
+    private final ReferenceGraph graph;
+    private final Findings findings;
+    private final Set<Long> loadVersions = new HashSet<>();
+
+    FeedChecker(StoredHistory history, ReferenceGraph graph, Findings findings) {
+        this.history = history;
+        this.graph = graph;
+        this.findings = findings;
+    }
+
+    void addLoad(BulkLoad load) {
+        if (load.state() == BulkLoad.State.DONE) {
+            loadVersions.add(load.version());
+        }
+    }
+
+    void checkFeed(long afterVersion, long resolvedVersion, List<FeedEvent> events, Object evidence) {
+        for (int index = 1; index < events.size(); index++) {
+            if (events.get(index).version() < events.get(index - 1).version()) {
+                findings.addViolation(
+                        Rule.EXACTNESS,
+                        "the feed has %s after %s".formatted(events.get(index), events.get(index - 1)),
+                        evidence);
+            }
+        }
+        Set<FeedEvent> missingEvents = replayHistory()
+                .filter(event -> event.version() > afterVersion)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        for (FeedEvent event : events) {
+            findings.addCount("events of the feed", 1);
+            if (!missingEvents.remove(event)) {
+                findings.addViolation(
+                        Rule.EXACTNESS, "the feed has the repeated or unexpected event " + event, evidence);
+            }
+        }
+        missingEvents.stream()
+                .filter(event -> event.version() <= resolvedVersion)
+                .forEach(event -> findings.addViolation(
+                        Rule.EXACTNESS,
+                        "the feed lacks %s, but has resolvedVersion=%d".formatted(event, resolvedVersion),
+                        evidence));
+    }
+
+    private Stream<FeedEvent> replayHistory() {
+        List<FeedEvent> events = new ArrayList<>();
+        loadVersions.forEach(version -> events.add(new FeedEvent.Loaded(version)));
+        for (StoredHistory.Segment segment : history.getSegments()) {
+            if (!segment.removals().isEmpty()) {
+                events.add(new FeedEvent.Removed(segment.startVersion()));
+            }
+            segment.export()
+                    .banChanges
+                    .forEach((key, changes) -> changes.tailMap(segment.startVersion())
+                            .forEach((version, isBanned) -> events.add(new FeedEvent.Ban(version, key, isBanned))));
+        }
+        for (ReferenceGraph.Flag flag : graph.getFlags()) {
+            if (!loadVersions.contains(flag.version())) {
+                events.add(new FeedEvent.Flagged(
+                        flag.version(),
+                        String.valueOf(flag.part().period().observedId),
+                        flag.part().size(),
+                        String.valueOf(flag.period().observedId)));
+            }
+        }
+        return events.stream();
+    }
+}
