@@ -449,7 +449,7 @@ final class Call<T> {
         }
         CallWindow window = route.findWindow(attempt.endpoint());
         if (window != null) {
-            window.recordSuccess(nowNanos);
+            window.recordSuccess(nowNanos - attempt.startNanos(), settings.timeoutNanos(), nowNanos);
         }
         if (attempt.isBudgeted()) {
             // A retry that succeeds was no waste, so the calls that an outage has delayed can all follow it.

@@ -6,6 +6,9 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class CallWindowTest {
+    private static final long MILLISECOND = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long TIMEOUT_NANOS = 100 * MILLISECOND;
+
     private final CallWindow window = new CallWindow(null, 0);
 
     /** Returns how many of offeredCount calls got a slot. */
@@ -15,6 +18,13 @@ class CallWindowTest {
             count++;
         }
         return count;
+    }
+
+    private void completeCalls(int count, long latencyNanos, long nowNanos) {
+        for (int index = 0; index < count; index++) {
+            window.recordSuccess(latencyNanos, TIMEOUT_NANOS, nowNanos);
+            window.release();
+        }
     }
 
     private void expireCalls(int count) {
@@ -41,15 +51,51 @@ class CallWindowTest {
     }
 
     @Test
-    void doublesOnceRefusalsHaveEnded() {
+    void growsByHalfInEachRoundTripOnceRefusalsHaveEnded() {
         window.recordRefusal("busy", 0);
         long nowNanos = TimeUnit.MILLISECONDS.toNanos(100);
         int count = acquireSlots(1000, nowNanos);
+        int inFlightCount = count;
         for (int index = 0; index < count; index++) {
-            window.recordSuccess(nowNanos);
-            window.release();
+            completeCalls(1, MILLISECOND, nowNanos);
+            inFlightCount += acquireSlots(1000, nowNanos) - 1;
         }
-        assertThat(acquireSlots(1000, nowNanos)).isEqualTo(2 * count);
+        assertThat(inFlightCount).isEqualTo((3 * count + 1) / 2);
+    }
+
+    /** The server refuses only the first call, because the others wait in its sockets. It answers 10 in a millisecond. */
+    @Test
+    void keepsLatencyBelowTimeoutWithoutFurtherRefusals() {
+        int baseMillis = 2;
+        window.recordRefusal("busy", 0);
+        long nowNanos = 0;
+        int inFlightCount = 0;
+        for (int round = 0; round < 200; round++) {
+            inFlightCount += acquireSlots(100_000, nowNanos);
+            long latencyNanos = Math.max(baseMillis * MILLISECOND, inFlightCount * MILLISECOND / 10);
+            assertThat(latencyNanos).isLessThan(TIMEOUT_NANOS);
+            if (round >= 10) {
+                assertThat(latencyNanos).isGreaterThan(baseMillis * MILLISECOND);
+            }
+            nowNanos += latencyNanos;
+            for (int index = inFlightCount; index > 0; index--) {
+                completeCalls(1, latencyNanos, nowNanos);
+                inFlightCount += acquireSlots(100_000, nowNanos) - 1;
+            }
+        }
+        assertThat(inFlightCount).isGreaterThan(10 * baseMillis);
+    }
+
+    @Test
+    void endsLimitAfterLatencyWithoutLoadHasRisen() {
+        window.recordRefusal("busy", 0);
+        completeCalls(acquireSlots(10, 0), MILLISECOND, 0);
+        long nowNanos = 0;
+        for (int round = 0; round < 30; round++) {
+            nowNanos += 80 * MILLISECOND;
+            completeCalls(acquireSlots(1000, nowNanos), 80 * MILLISECOND, nowNanos);
+        }
+        assertThat(window.isLimited(nowNanos)).isFalse();
     }
 
     @Test
@@ -70,7 +116,7 @@ class CallWindowTest {
             assertThat(reads.tryAcquire(0)).isNull();
         }
 
-        window.recordSuccess(0);
+        window.recordSuccess(MILLISECOND, TIMEOUT_NANOS, 0);
         acquireSlots(1000, 0);
         assertThat(reads.tryAcquire(0)).hasMessageContaining("busy");
     }
@@ -84,7 +130,7 @@ class CallWindowTest {
                 if (index < sentCount - capacity) {
                     window.recordRefusal("busy", round);
                 } else {
-                    window.recordSuccess(round);
+                    window.recordSuccess(MILLISECOND, TIMEOUT_NANOS, round);
                 }
                 window.release();
             }
