@@ -33,8 +33,9 @@ final class Connector implements AutoCloseable {
     private static final int THREADS_PER_POOL = 2;
     private static final long THREAD_IDLE_SECONDS = 10;
 
-    final Dialer dialer = new Dialer();
+    final Dialer dialer = new Dialer(System::nanoTime);
 
+    private final HostResolver resolver = new HostResolver();
     private final boolean usesTls;
     private final @Nullable SSLContext callerContext;
     private final @Nullable SslContext httpContext;
@@ -88,7 +89,7 @@ final class Connector implements AutoCloseable {
                 isSecure(url) ? channel -> startTls(channel, server, isHttp2, onConnect, onFailure) : onConnect;
         resolverThreads.execute(() -> {
             try {
-                List<InetAddress> addresses = HostResolver.resolveHost(server.host());
+                List<InetAddress> addresses = resolver.resolveHost(server.host());
                 loop.submit(() -> dialer.openChannel(loop.eventLoop, server, addresses, onOpen, onFailure));
             } catch (UnknownHostException e) {
                 loop.submit(() -> onFailure.accept(new IOException("cannot resolve host=" + server.host())));

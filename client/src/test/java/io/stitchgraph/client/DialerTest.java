@@ -15,12 +15,16 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class DialerTest {
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    private Dialer dialer = new Dialer();
+    private final AtomicLong skippedNanos = new AtomicLong();
+    private Dialer dialer = new Dialer(() -> System.nanoTime() + skippedNanos.get());
 
     @AfterEach
     void stopLoops() {
@@ -44,6 +48,32 @@ class DialerTest {
         }
 
         assertThatThrownBy(() -> openChannel(addresses, port)).hasMessageContaining("127.0.0.2");
+    }
+
+    /** Linux drops the connection requests to a socket whose backlog is full. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void waitsOnlyOnceForAddressThatDropsPacketsAndReturnsToIt() throws Exception {
+        List<InetAddress> addresses = List.of(InetAddress.getByName("127.0.0.2"), InetAddress.getByName("127.0.0.3"));
+        try (var first = new ServerSocket(0, 1, addresses.get(0));
+                var second = new ServerSocket(first.getLocalPort(), 1000, addresses.get(1))) {
+            int port = first.getLocalPort();
+            new Socket(addresses.get(0), port).close();
+            new Socket(addresses.get(0), port).close();
+            assertThat(openChannel(addresses, port)).isEqualTo(second.getLocalSocketAddress());
+
+            skippedNanos.set(TimeUnit.MINUTES.toNanos(1));
+            long startNanos = System.nanoTime();
+            assertThat(openChannel(addresses, port)).isEqualTo(second.getLocalSocketAddress());
+            assertThat(System.nanoTime() - startNanos).isLessThan(TimeUnit.SECONDS.toNanos(2));
+
+            first.accept().close();
+            first.accept().close();
+            for (int count = 0; !openChannel(addresses, port).equals(first.getLocalSocketAddress()); count++) {
+                assertThat(count).isLessThan(100);
+                TimeUnit.MILLISECONDS.sleep(100);
+            }
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.stitchgraph.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,13 +25,36 @@ class HostResolverTest {
     @ParameterizedTest
     @ValueSource(strings = {"127.0.0.2" + SPELLINGS, "# The name does not exist yet."})
     void reachesNewAddressOfHostWithinSeconds(String oldEntry, @TempDir Path directory) throws Exception {
-        Path hostsFile = Files.writeString(directory.resolve("hosts"), oldEntry);
+        runMain(HostResolverTest.class, Files.writeString(directory.resolve("hosts"), oldEntry));
+    }
+
+    /** An application may override one spelling of a name, and leave the others to DNS. */
+    @Test
+    void keepsAddressOfCaseSensitiveOverride(@TempDir Path directory) throws Exception {
+        runMain(
+                OverrideMain.class,
+                Files.writeString(
+                        directory.resolve("hosts"),
+                        "127.0.0.3 " + HOST + "\n127.0.0.2" + SPELLINGS.replace(" " + HOST, "")));
+    }
+
+    static final class OverrideMain {
+        private OverrideMain() {}
+
+        public static void main(String[] arguments) throws Exception {
+            assertThat(new HostResolver().resolveHost(HOST))
+                    .extracting(InetAddress::getHostAddress)
+                    .containsExactly("127.0.0.3");
+        }
+    }
+
+    private static void runMain(Class<?> mainClass, Path hostsFile) throws Exception {
         Process process = new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/java",
                         "-Djdk.net.hosts.file=" + hostsFile,
                         "-cp",
                         System.getProperty("java.class.path"),
-                        HostResolverTest.class.getName(),
+                        mainClass.getName(),
                         hostsFile.toString())
                 .redirectErrorStream(true)
                 .start();
@@ -41,7 +65,7 @@ class HostResolverTest {
 
     @Test
     void resolvesAddressLiterals() throws Exception {
-        assertThat(HostResolver.resolveHost("fd00::abcd").get(0).getHostAddress())
+        assertThat(new HostResolver().resolveHost("fd00::abcd").get(0).getHostAddress())
                 .isEqualTo("fd00:0:0:0:0:0:0:abcd");
     }
 
