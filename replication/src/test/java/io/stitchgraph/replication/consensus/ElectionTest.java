@@ -2,11 +2,19 @@ package io.stitchgraph.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.replication.TestCluster;
+import io.stitchgraph.replication.message.Message;
+import io.stitchgraph.replication.message.Message.VoteKind;
+import io.stitchgraph.replication.message.Message.VoteRequest;
+import io.stitchgraph.replication.message.Message.VoteResponse;
 import io.stitchgraph.testkit.NetworkConditions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +108,41 @@ class ElectionTest {
             cluster.getServer(0).crash();
             assertThat(awaitSuccessor(cluster)).as("seed=%d", seed).isLessThan(Duration.ofSeconds(3));
         }
+    }
+
+    /** Server 2 learns the successor's term from a heartbeat, and begins a pre-vote before the vote request arrives. */
+    @Test
+    void ignoresSupportForPreVoteAfterVotingForSuccessor() {
+        TestCluster cluster = TestCluster.createGroup(1, 3).startAll();
+        Map<Integer, Message> heldMessagesBySender = new TreeMap<>();
+        List<VoteResponse> votes = new ArrayList<>();
+        cluster.setMessageFilter((senderId, receiverId, message) -> {
+            if (message instanceof VoteRequest request) {
+                if (senderId == 1 && receiverId == 2 && request.kind() != VoteKind.PRE_VOTE) {
+                    heldMessagesBySender.put(senderId, message);
+                }
+                return senderId == 2 && receiverId == 0;
+            }
+            if (message instanceof VoteResponse response && response.isGranted()) {
+                if (senderId == 0 && response.isPreVote()) {
+                    heldMessagesBySender.put(senderId, message);
+                    return false;
+                }
+                votes.add(response);
+            }
+            return true;
+        });
+        cluster.getReplica(0, 0).transferLeadership(1);
+        cluster.waitUntil("a vote request and a pre-vote for server 2", () -> heldMessagesBySender.size() == 2);
+        assertThat(cluster.getReplica(2, 0).getTerm()).isEqualTo(2);
+
+        for (int senderId : List.of(1, 0)) {
+            byte[] frame = TestCluster.encodeMessage(0, heldMessagesBySender.get(senderId));
+            cluster.getHost(2).handleMessage(senderId, new ByteReader(frame));
+        }
+        cluster.runForMillis(20);
+        assertThat(votes).extracting(VoteResponse::term).containsExactly(2);
+        assertThat(cluster.getReplica(2, 0).getTerm()).isEqualTo(2);
     }
 
     @Test
