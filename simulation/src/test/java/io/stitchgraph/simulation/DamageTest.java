@@ -12,6 +12,7 @@ import io.stitchgraph.testkit.DiskEditor;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -254,6 +255,77 @@ class DamageTest {
         editDisk(0).flipBit(findLargestFile(0, ROOT_CHECKPOINT + "shared-.*"), 0.5);
         waitForRepairs(1);
         restartAllAndAudit();
+    }
+
+    /** The shards cannot store their deltas, so the root keeps its spill files. */
+    @Test
+    void keepsLastCheckpointsOfRootAfterItsSpillFilesAreDeleted() {
+        cluster.getServerIds()
+                .forEach(id -> script.getServer(id).getDisk().blockWrites(path -> path.startsWith("history/")));
+        for (int index = 0; index < 400; index++) {
+            script.client.waitForCall(
+                    script.sendEdge(0, "account:" + "x".repeat(200) + index, "card:" + "y".repeat(200) + index));
+            for (int serverId = 0; index == 200 && serverId < 3; serverId++) {
+                List<String> paths = editDisk(serverId).listPaths("scratch/.*/shared-backlog-.*");
+                assertThat(paths).isNotEmpty();
+                paths.forEach(editDisk(serverId)::unlinkFile);
+            }
+        }
+        stopAll();
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearFaults());
+        assertAcceptsWriteAfterStart();
+        restartAllAndAudit();
+    }
+
+    @Test
+    void correctsCheckpointsOfRootOnceDisksHaveSpace() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            editDisk(serverId).flipBit(findLargestFile(serverId, ROOT_CHECKPOINT + "root"), 0.5);
+            script.getServer(serverId).getDisk().blockWrites(path -> path.matches(ROOT_CHECKPOINT + ".*"));
+        }
+        assertThat(sendWriteAfterStart().isSuccessful()).isFalse();
+        stopAll();
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearFaults());
+        assertAcceptsWriteAfterStart();
+        restartAllAndAudit();
+    }
+
+    /** The first damage uses up the spare segment, and its successor waits for space. */
+    @Test
+    void rewritesNoEntriesIntoDamagedSegmentWhileDiskIsFull() {
+        DiskEditor editor = editDisk(0);
+        List<String> paths = editor.listPaths("raft/log-.*");
+        editor.disk().blockWrites(path -> path.startsWith("raft/log-") && !paths.contains(path));
+        editor.disk().setFreeBytes(1 << 20);
+        for (int round = 0; round < 3; round++) {
+            editor.listPaths("raft/log-.*").stream()
+                    .filter(paths::contains)
+                    .forEach(path -> editor.invertBytes(path, 0, 16));
+            script.runFor(Duration.ofSeconds(10));
+        }
+        assertThat(script.getCounter("damaged_files")).isPositive();
+        Map<String, Long> sizes = editor.disk().getFileSizes();
+        script.runFor(Duration.ofSeconds(60));
+        assertThat(editor.disk().getFileSizes()).isEqualTo(sizes);
+    }
+
+    /** The lagging replica has missed only repeats, so it has every edge. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "a repair takes no edges from an older checkpoint")
+    void servesAfterTwoEdgeStoresHaveLostSameEdgesBesideReplicaThatLags() {
+        script.getServer(0).crash();
+        for (int index = 0; index < 600; index++) {
+            script.writeEdge(1, "account:0", "card:0");
+            script.runFor(Duration.ofMillis(30));
+        }
+        stopAll();
+        for (int serverId = 1; serverId < 3; serverId++) {
+            DiskEditor editor = editDisk(serverId);
+            editor.listPaths("raft/archive/.*").forEach(editor::deleteFile);
+            editor.listPaths(SHARD_CHECKPOINT + "shared-.*").forEach(path -> editor.invertBytes(path, 0, 16));
+        }
+        assertAcceptsWriteAfterStart();
     }
 
     @Test

@@ -195,7 +195,7 @@ public final class RootReplica implements StateMachine {
 
     @Override
     public CheckpointWriter captureCheckpoint() {
-        return storage.captureCheckpoint(Objects.requireNonNull(state));
+        return storage.captureCheckpoint(Objects.requireNonNull(state), replica::reportFileDamage);
     }
 
     /** The root has no edge store, so its repair consists of the correction of inverted bits. */

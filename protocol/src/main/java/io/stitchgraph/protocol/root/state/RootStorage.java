@@ -14,11 +14,11 @@ import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.StateMachine;
 import io.stitchgraph.storage.history.DeltaBlock;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,6 +47,8 @@ public final class RootStorage {
 
     private record Restored(
             RootState.@Nullable Stored state, @Nullable String damage) {}
+
+    private record Written(Map<Integer, ShardBacklog.SpillFile> newFiles, Set<String> missingNames) {}
 
     private final ServerContext context;
     private final Placement foundingPlacement;
@@ -79,15 +81,17 @@ public final class RootStorage {
                 restored -> onDone.accept(restored.state(), restored.damage()));
     }
 
-    public StateMachine.CheckpointWriter captureCheckpoint(RootState state) {
+    /** onDamage learns of a missing spill file before the writer ends. The checkpoint must then be discarded. */
+    public StateMachine.CheckpointWriter captureCheckpoint(RootState state, Consumer<String> onDamage) {
         var writer = new DeferredWriter();
         state.readStitcher(
                 stitcher -> stitcher.captureCheckpoint(scratchDirectory),
-                stitcherWriter -> writer.setDelegate(captureRest(state, stitcherWriter)));
+                stitcherWriter -> writer.setDelegate(captureRest(state, stitcherWriter, onDamage)));
         return writer;
     }
 
-    private StateMachine.CheckpointWriter captureRest(RootState state, Consumer<Directory> stitcherWriter) {
+    private StateMachine.CheckpointWriter captureRest(
+            RootState state, Consumer<Directory> stitcherWriter, Consumer<String> onDamage) {
         List<ShardBacklog> backlogs =
                 state.getBacklogs().stream().map(ShardBacklog::copy).toList();
         var header = new ByteWriter().writeVarint(state.getVersion());
@@ -101,7 +105,7 @@ public final class RootStorage {
                 worker,
                 () -> {
                     Map<Integer, ShardBacklog.SpillFile> newFiles = spillLargeBacklogs(backlogs, uniqueId);
-                    linkSpillFiles(backlogs, target);
+                    Set<String> missingNames = linkSpillFiles(backlogs, target);
                     stitcherWriter.accept(target);
                     CheckedFiles.writeParts(target, STATE_FILE, FORMAT_VERSION, backlogs.size(), (part, shardId) -> {
                         if (shardId == 0) {
@@ -114,12 +118,16 @@ public final class RootStorage {
                             part.writeRaw(metadata.getArray(), 0, metadata.getLength());
                         }
                     });
-                    return newFiles;
+                    return new Written(newFiles, missingNames);
                 },
-                newFiles -> {
-                    newFiles.forEach(
-                            (shardId, file) -> state.getBacklog(shardId).addSpillFile(file));
-                    context.addCount(Counter.BACKLOG_SPILLS, newFiles.size());
+                written -> {
+                    written.newFiles()
+                            .forEach(
+                                    (shardId, file) -> state.getBacklog(shardId).addSpillFile(file));
+                    context.addCount(Counter.BACKLOG_SPILLS, written.newFiles().size());
+                    if (!written.missingNames().isEmpty()) {
+                        onDamage.accept("the spill files " + written.missingNames() + " are missing");
+                    }
                     onDurable.run();
                 });
     }
@@ -234,16 +242,17 @@ public final class RootStorage {
         return newFiles;
     }
 
-    /** Also deletes the spill files that have been trimmed since the last checkpoint. */
-    private void linkSpillFiles(List<ShardBacklog> backlogs, Directory target) {
-        Set<String> usedNames = new HashSet<>(listSpillFileNames(backlogs));
+    /** Returns the names of the missing files. Also deletes those that have been trimmed since the last checkpoint. */
+    private Set<String> linkSpillFiles(List<ShardBacklog> backlogs, Directory target) {
+        Set<String> missingNames = new TreeSet<>(listSpillFileNames(backlogs));
         for (String name : scratchDirectory.listNames()) {
-            if (usedNames.contains(name)) {
+            if (missingNames.remove(name)) {
                 scratchDirectory.linkFile(name, target);
             } else if (name.startsWith(StateMachine.SHARED_FILE_PREFIX)) {
                 scratchDirectory.deleteEntry(name);
             }
         }
+        return missingNames;
     }
 
     private static List<String> listSpillFileNames(List<ShardBacklog> backlogs) {
