@@ -81,6 +81,7 @@ public final class EdgeOutbox {
     /** These follow all items of the queues. */
     private final ArrayDeque<Unrouted> unroutedEntries = new ArrayDeque<>();
 
+    private long maxRetainedBytes;
     private long unroutedBytes;
     private long byteCount;
 
@@ -145,9 +146,10 @@ public final class EdgeOutbox {
     /**
      * Adds each edge of entry for its source's shard, and its reverse entry for its target's.
      *
-     * @param maxUnroutedBytes bounds the entries that are kept whole
+     * @param maxUnroutedBytes bounds the entries that are kept whole, and the content of the writers that are kept
      */
     void addEntry(ShardEntry entry, long version, long maxUnroutedBytes) {
+        maxRetainedBytes = Math.min(maxUnroutedBytes, MAX_RETAINED_BYTES);
         if (!entry.batches().isEmpty()) {
             unroutedEntries.addLast(new Unrouted(entry, version));
             unroutedBytes += entry.bytes().length;
@@ -198,7 +200,7 @@ public final class EdgeOutbox {
             if (entry.index() > queues[destinationId].lastTrim.index()) {
                 addItem(destinationId, new Item(watermark, writer.toByteArray()));
             }
-            if (writer.getLength() > MAX_RETAINED_BYTES / queues.length) {
+            if (writer.getLength() > maxRetainedBytes / queues.length) {
                 writers[destinationId] = null;
             } else {
                 writer.reset();

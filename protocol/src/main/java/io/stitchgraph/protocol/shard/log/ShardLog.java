@@ -75,7 +75,6 @@ public final class ShardLog {
 
     private final ServerContext context;
     private final int shardId;
-    private final long maxUnroutedBytes;
     private final Consumer<String> onMismatch;
     private final EdgeStore edgeStore;
     private final EdgeStore banRecords;
@@ -110,7 +109,6 @@ public final class ShardLog {
         this.onMismatch = onMismatch;
         shipping = ShippingState.create(context.partitioner(), 0);
         Platform platform = context.platform();
-        maxUnroutedBytes = Math.min(platform.memory().getBudget().getOutboxBytes() / 16, MAX_UNROUTED_BYTES);
         edgeStore = new EdgeStore(
                 platform,
                 scratchDirectory.openScratchDirectory("edges"),
@@ -511,7 +509,7 @@ public final class ShardLog {
 
     private void addEdges(ShardEntry entry, long version, boolean shipsEdges) {
         if (shipsEdges) {
-            shipping.getOutbox().addEntry(entry, version, maxUnroutedBytes);
+            shipping.getOutbox().addEntry(entry, version, computeMaxUnroutedBytes());
             return;
         }
         for (WriteBatch batch : entry.batches()) {
@@ -536,5 +534,12 @@ public final class ShardLog {
 
             banDecisions.addNewNodes(batch.decodeNewNodes(), version);
         }
+    }
+
+    /** All replicas of the server together take at most a quarter of the outboxes' budget. */
+    private long computeMaxUnroutedBytes() {
+        int replicaCount = Math.max(4, context.view().getLocalShardIds().size());
+        return Math.min(
+                context.platform().memory().getBudget().getOutboxBytes() / 4 / replicaCount, MAX_UNROUTED_BYTES);
     }
 }
