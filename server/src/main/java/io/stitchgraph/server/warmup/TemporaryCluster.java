@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.endpoint.ClusterIdentity;
@@ -12,7 +13,9 @@ import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.FileDirectory;
@@ -25,6 +28,7 @@ import io.stitchgraph.server.platform.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +38,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +54,8 @@ final class TemporaryCluster implements AutoCloseable {
     private static final int LEAVING_ID = SERVER_COUNT;
 
     private static final long REMOVAL_TIMEOUT_MILLIS = 5000;
+    private static final int PATH_EDGE_COUNT = 64;
+
     /** Coprime with SERVER_COUNT. */
     private static final int ELECTION_PERIOD = 2;
 
@@ -64,6 +71,7 @@ final class TemporaryCluster implements AutoCloseable {
     private final List<HttpServer> httpServers = new ArrayList<>();
     private volatile @Nullable Throwable failure;
     private int handoverCount;
+    private int removalCount;
 
     /** @param path an empty directory, which the caller deletes after {@link #close} */
     TemporaryCluster(Path path) {
@@ -131,6 +139,32 @@ final class TemporaryCluster implements AutoCloseable {
         });
     }
 
+    /**
+     * Writes a path, and splits it by removing an edge or a node. The writes that expire at its switch take branches that no other
+     * request does. A failure only leaves that code cold.
+     */
+    void splitComponent() {
+        int step = removalCount++;
+        List<Edge> edges = IntStream.range(0, PATH_EDGE_COUNT)
+                .mapToObj(index -> new Edge(createPathKey(step, index), createPathKey(step, index + 1), new byte[0]))
+                .toList();
+        Edge middle = edges.get(PATH_EDGE_COUNT / 2);
+        var request = new RemovalRequest(
+                step % 2 == 0
+                        ? new RemovalRequest.Edges(List.of(middle))
+                        : new RemovalRequest.Nodes(List.of(middle.source()), /* blocks= */ false),
+                /* removesIsolatedNodes= */ false,
+                /* isDryRun= */ false);
+        loop.execute(() -> {
+            GraphService service = getServer(step % SERVER_COUNT).getService();
+            Runnable startRemoval = () -> service.getOperations()
+                    .startRemoval(
+                            "removal-" + step, request, REMOVAL_TIMEOUT_MILLIS, Callback.create(_ -> {}, (_, _) -> {}));
+            service.writeEdges(
+                    edges, List.of(), REMOVAL_TIMEOUT_MILLIS, Callback.create(_ -> startRemoval.run(), (_, _) -> {}));
+        });
+    }
+
     /** Removes a server after delay, so that the others copy its replicas. A failure only leaves that code cold. */
     void scheduleMove(Duration delay) {
         loop.schedule(
@@ -156,6 +190,10 @@ final class TemporaryCluster implements AutoCloseable {
         httpServers.forEach(HttpServer::close);
         httpGroup.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         loop.close();
+    }
+
+    private static byte[] createPathKey(int step, int index) {
+        return ("path:" + step + ":" + index).getBytes(StandardCharsets.US_ASCII);
     }
 
     private ProtocolServer startProtocol(TcpNetwork network, ClusterSettings settings, int serverId) {

@@ -109,6 +109,7 @@ public final class WarmUp {
             if (System.nanoTime() - handoverNanos >= HANDOVER_INTERVAL.toNanos()) {
                 handoverNanos = System.nanoTime();
                 cluster.moveLeadership();
+                cluster.splitComponent();
             }
             if (index % REQUESTS_PER_RECONNECT == 0) {
                 connection.close();
