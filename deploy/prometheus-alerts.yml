@@ -110,6 +110,13 @@ groups:
         annotations:
           summary: "The label indexes of {{ $labels.instance }} have {{ $value }}% of the memory at which edges are refused."
 
+      - alert: StitchgraphRulesNearLimit
+        expr: stitchgraph_rule_limit_percent > 80
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The removals and blocks on {{ $labels.instance }} have {{ $value }}% of the heap at which more are refused."
+
       - alert: StitchgraphLabelIndexNearLimit
         expr: stitchgraph_label_index_limit_percent > 60
         for: 5m

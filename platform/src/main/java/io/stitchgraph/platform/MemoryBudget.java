@@ -81,7 +81,17 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 4;
     }
 
-    /** Returns the bound on a gateway's filter of banned keys, and on its cache of hubs. Both grow only with their content. */
+    /** Returns the bound on the filter of banned keys of each of gatewayCount gateways. Each has all keys. */
+    public long getBanFilterBytes(int gatewayCount) {
+        return heapBytes / 32 / Math.max(4, gatewayCount);
+    }
+
+    /** Returns the bound on all copies of the rules of removals and of the blocks. */
+    public long getRuleBytes() {
+        return heapBytes / 8;
+    }
+
+    /** Returns the bound on the caches of hubs of the gateways for checks. */
     public long getSearchCacheBytes() {
         return heapBytes / 128;
     }

@@ -122,7 +122,12 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         messenger.setFilter(recoveryEpochsFilter);
         catchUpBarrier = new CatchUpBarrier(context, replicas.getShards().values());
         monitor = new ServerMonitor(
-                context, rootLink, replicas::getRoot, replicas.getShards().values());
+                context,
+                rootLink,
+                replicas::getRoot,
+                replicas.getShards().values(),
+                gateway::getKnownBlocks,
+                gatewayLoops::countGateways);
         jobHost = new JobHost(
                 serverId,
                 platform,

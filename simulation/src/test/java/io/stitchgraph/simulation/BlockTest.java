@@ -8,12 +8,14 @@ import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.Hubs;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.operation.LoadBatch;
@@ -165,6 +167,29 @@ class BlockTest {
     }
 
     @Test
+    void refusesBlocksAndRemovalsBeyondShareOfSmallestHeap() {
+        waitFor(sendEdges(0, List.of(createEdge("account:1", "card:1"))));
+        script.getServer(1).getMemory().setMaxHeapBytes(8 << 20);
+        script.runFor(Duration.ofSeconds(2));
+
+        assertThat(removeNodes(createKeys("first:", 1500)).state()).isEqualTo(OperationRecord.State.DONE);
+        assertThat(script.cluster.findStatus(1).orElseThrow().gauges().get("rule_limit_percent"))
+                .isBetween(25L, 100L);
+        assertThat(removeNodes(createKeys("second:", 5000)).error()).contains("the heap of server 1 has");
+        BlockGroup group = BlockList.EMPTY
+                .createBlock(createKeys("ip:", 30_000), new SplittableRandom(1))
+                .groups()
+                .getFirst();
+        Call<OperationStatus> block = send(
+                0, (service, callback) -> service.getOperations().addBlocks("large", group, TIMEOUT_MILLIS, callback));
+        assertThat(script.client.waitForCall(block).getErrorCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
+
+        blockKeys(List.of(JUNK));
+        assertThat(removeNodes(Keys.encodeKeys(List.of("card:1"))).state()).isEqualTo(OperationRecord.State.DONE);
+        assertThat(readSizes("account:1", "card:1")).containsExactly(1L, 0L);
+    }
+
+    @Test
     void reportsFastestGrowthOnRootLeader() {
         waitFor(sendEdges(
                 0,
@@ -215,6 +240,25 @@ class BlockTest {
                         (operations, callback) -> operations.getOperation(id, TIMEOUT_MILLIS, callback))
                 .orElseThrow()
                 .record();
+    }
+
+    private static List<byte[]> createKeys(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> Keys.encodeKey(prefix + index))
+                .toList();
+    }
+
+    private OperationRecord removeNodes(List<byte[]> keys) {
+        String requestId = "removal" + requestCount++;
+        var request = new RemovalRequest(
+                new RemovalRequest.Nodes(keys, /* blocks= */ false),
+                /* removesIsolatedNodes= */ false,
+                /* isDryRun= */ false);
+        BiConsumer<OperationService, Callback<OperationStatus>> start =
+                (operations, callback) -> operations.startRemoval(requestId, request, TIMEOUT_MILLIS, callback);
+        callOperations(start);
+        script.runFor(Duration.ofSeconds(10));
+        return callOperations(start).record();
     }
 
     private long blockKeys(List<String> keys) {

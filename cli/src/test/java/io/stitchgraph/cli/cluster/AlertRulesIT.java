@@ -54,6 +54,7 @@ class AlertRulesIT {
             createCase("FrequentElections", "stitchgraph_elections_total{", "3x60 3+1x60"),
             createCase("DiskLow", "stitchgraph_disk_limit_percent{", "75x60 85x60"),
             createCase("MemoryLow", "stitchgraph_memory_limit_percent{", "75x60 85x60"),
+            createCase("RulesNearLimit", "stitchgraph_rule_limit_percent{", "75x60 85x60"),
             createCase("LabelIndexNearLimit", "stitchgraph_label_index_limit_percent{", "55x60 65x60"),
             createCase("DiskStalled", "stitchgraph_disk_stalled{", "0x60 1x60"),
             createCase("DiskSlow", "stitchgraph_disk_slow{", "0x60 1x60"),

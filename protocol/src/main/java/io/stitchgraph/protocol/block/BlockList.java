@@ -26,6 +26,12 @@ public final class BlockList {
     /** Each secret costs one hash of every written key. Only the exports of other clusters add secrets. */
     public static final int MAX_SECRET_COUNT = 8;
 
+    /** The heap of one copy of a block: its hash in the current set and in the history. */
+    public static final int BYTES_PER_BLOCK = 32;
+
+    /** The heap of an entry of the history, besides its hashes. */
+    private static final int ENTRY_OVERHEAD_BYTES = 192;
+
     /** A change that took effect in version. */
     public record Entry(long version, BlockChange change) {
         public static Entry decode(ByteReader reader) {
@@ -42,9 +48,16 @@ public final class BlockList {
     /** None is empty. */
     private final List<BlockGroup> groups;
 
+    private final long memoryBytes;
+
     private BlockList(List<Entry> entries, List<BlockGroup> groups) {
         this.entries = entries;
         this.groups = groups;
+        long hashCount = countBlocks()
+                + entries.stream()
+                        .mapToLong(entry -> entry.change().countHashes())
+                        .sum();
+        memoryBytes = hashCount * BYTES_PER_BLOCK / 2 + (long) entries.size() * ENTRY_OVERHEAD_BYTES;
     }
 
     public static BlockList decode(ByteReader reader) {
@@ -71,6 +84,10 @@ public final class BlockList {
 
     public boolean isEmpty() {
         return groups.isEmpty();
+    }
+
+    public long getMemoryBytes() {
+        return memoryBytes;
     }
 
     public int countBlocks() {

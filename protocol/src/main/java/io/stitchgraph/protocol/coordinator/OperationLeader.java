@@ -110,11 +110,13 @@ public final class OperationLeader {
             }
             case OperationRequest.ReadBlocks _, OperationRequest.ReadRemovals _ ->
                 throw new IllegalArgumentException("request=" + request + " is for the root's state");
-            case OperationRequest.CheckCapacity check -> {
-                String refusal = LoadCapacity.findRefusal(
-                        context, check.newNodeCount(), (double) check.newKeyBytes(), check.newLabelCount(), 0);
-                caller.sendResult(0, refusal == null ? Bytes.EMPTY : Bytes.wrap(new ByteWriter().writeString(refusal)));
-            }
+            case OperationRequest.CheckCapacity check ->
+                sendRefusal(
+                        caller,
+                        LoadCapacity.findRefusal(
+                                context, check.newNodeCount(), (double) check.newKeyBytes(), check.newLabelCount(), 0));
+            case OperationRequest.CheckRuleCapacity check ->
+                sendRefusal(caller, RuleCapacity.findRefusal(context.view(), check));
             case OperationRequest.ReportProgress report -> {
                 Activity activity = findActivity(report.id());
                 if (activity != null && table.get().isCurrent(report.id(), report.attemptNumber())) {
@@ -175,6 +177,10 @@ public final class OperationLeader {
                 return;
             }
         }
+    }
+
+    private static void sendRefusal(Caller caller, @Nullable String refusal) {
+        caller.sendResult(0, refusal == null ? Bytes.EMPTY : Bytes.wrap(new ByteWriter().writeString(refusal)));
     }
 
     private @Nullable OperationChange superviseUpload(OperationRecord load) {

@@ -88,6 +88,11 @@ public final class GatewayLoops {
         router.addObserver(RecoveryCheckMessage.Suspension.class, (_, _) -> publishSnapshot());
     }
 
+    /** Includes the gateway of the protocol loop. */
+    public int countGateways() {
+        return 1 + links.size();
+    }
+
     /** Starts a gateway on each of loops. Each result may be called only on its loop. */
     public List<Supplier<GraphService>> startGateways(List<? extends EventLoop> loops) {
         if (!links.isEmpty() || loops.size() >= ServerContext.MAX_LOOP_COUNT) {

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.monitor;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskBudget;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.ResourceExhaustion;
@@ -39,8 +40,20 @@ final class CapacityMeter {
     private long shardMemoryBytes;
     private long shardDiskBytes;
     private double indexShare;
+    private final long maxRuleBytes;
+    private final int blockCopyCount;
+    private long ruleBytes;
 
-    CapacityMeter(ServerContext context, Collection<ShardReplica> shards, @Nullable RootReplica root) {
+    /** Each of the server's gatewayCount gateways has a copy of blocks, and so has the root. */
+    CapacityMeter(
+            ServerContext context,
+            Collection<ShardReplica> shards,
+            @Nullable RootReplica root,
+            BlockList blocks,
+            int gatewayCount) {
+        maxRuleBytes = context.platform().memory().getBudget().getRuleBytes();
+        blockCopyCount = gatewayCount + (root == null ? 0 : 1);
+        ruleBytes = blockCopyCount * blocks.getMemoryBytes();
         serverId = context.serverId();
         disk = context.platform().dataDirectory().getSpace();
         diskMarginBytes = DiskBudget.computeMarginBytes(disk);
@@ -56,6 +69,7 @@ final class CapacityMeter {
             LabelIndex.Usage usage = shard.getLabelUsage();
             long indexBytes = usage.memoryBytes() + shard.getEdgeIndexBytes();
             memoryBytes += indexBytes;
+            ruleBytes += shard.getRuleBytes();
             indexShare = Math.max(indexShare, usage.limitShare());
             shardMemoryBytes = Math.max(shardMemoryBytes, indexBytes);
             // The delta history is about half of the index. The snapshot is optional, and waits for spare space.
@@ -69,6 +83,8 @@ final class CapacityMeter {
                 Math.max(0, (long) (MAX_SHARE_FOR_EDGES * maxMemoryBytes) - memoryBytes),
                 shardDiskBytes,
                 shardMemoryBytes,
+                Math.max(0, maxRuleBytes - ruleBytes),
+                blockCopyCount,
                 Stream.of(findDiskExhaustion(), findMemoryExhaustion(), findIndexExhaustion())
                         .filter(Objects::nonNull)
                         .min(ResourceExhaustion.WORST_FIRST)
@@ -80,6 +96,7 @@ final class CapacityMeter {
         long usedDiskBytes = disk.totalBytes() - disk.freeBytes();
         gauges.put("disk_limit_percent", toPercent((double) usedDiskBytes / (disk.totalBytes() - diskMarginBytes)));
         gauges.put("memory_limit_percent", toPercent(memoryBytes / (MAX_SHARE_FOR_EDGES * maxMemoryBytes)));
+        gauges.put("rule_limit_percent", toPercent((double) ruleBytes / maxRuleBytes));
         gauges.put("edge_filter_bytes", cacheBytes);
         gauges.put("label_index_limit_percent", toPercent(indexShare / MAX_SHARE_FOR_EDGES));
     }

@@ -6,6 +6,7 @@ import static io.stitchgraph.protocol.monitor.ServerTable.OVERDUE_MILLIS;
 
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.DiskHealth;
 import io.stitchgraph.protocol.cluster.RootLink;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,8 @@ public final class ServerMonitor {
     private final RootLink rootLink;
     private final Supplier<@Nullable RootReplica> rootReplica;
     private final Collection<ShardReplica> shards;
+    private final Supplier<BlockList> blocks;
+    private final IntSupplier gatewayCount;
     private final ServerReplacer replacer;
     private final ServerTable table = new ServerTable();
     private final SpeedMonitor speedMonitor;
@@ -97,8 +101,12 @@ public final class ServerMonitor {
             ServerContext context,
             RootLink rootLink,
             Supplier<@Nullable RootReplica> rootReplica,
-            Collection<ShardReplica> shards) {
+            Collection<ShardReplica> shards,
+            Supplier<BlockList> blocks,
+            IntSupplier gatewayCount) {
         this.shards = shards;
+        this.blocks = blocks;
+        this.gatewayCount = gatewayCount;
         replacer = new ServerReplacer(context);
         this.context = context;
         this.rootLink = rootLink;
@@ -177,14 +185,16 @@ public final class ServerMonitor {
 
     /** Returns the memory that the label indexes can still take before new edges are refused. */
     public long getFreeMemoryBytes() {
-        return new CapacityMeter(context, shards, rootReplica.get())
-                .getCapacity()
-                .spareMemoryBytes();
+        return measureCapacity().getCapacity().spareMemoryBytes();
+    }
+
+    private CapacityMeter measureCapacity() {
+        return new CapacityMeter(context, shards, rootReplica.get(), blocks.get(), gatewayCount.getAsInt());
     }
 
     public void addGauges(Map<String, Long> gauges) {
         diskMeter.addGauges(gauges);
-        new CapacityMeter(context, shards, rootReplica.get()).addGauges(gauges);
+        measureCapacity().addGauges(gauges);
         gauges.put("avoided_servers", (long) context.view().getAvoidedIds().size());
         gauges.put("disk_stalled", context.view().getDiskHealth().isStalled() ? 1L : 0L);
         speedMonitor.addGauges(gauges);
@@ -253,7 +263,7 @@ public final class ServerMonitor {
         Latencies latencies = speedMonitor.measureLatencies(
                 excludedServers.isProbing() && context.getTimeouts().batchNanos() == 0);
         RootReplica root = rootReplica.get();
-        Capacity capacity = new CapacityMeter(context, shards, root).getCapacity();
+        Capacity capacity = measureCapacity().getCapacity();
         context.platform().cacheBudget().setSpareBytes(capacity.spareMemoryBytes());
         localExhaustion = capacity.exhaustion();
         long checkCount = context.counters()[Counter.CHECKS.ordinal()];

@@ -10,6 +10,7 @@ import java.util.function.Function;
 public sealed interface OperationRequest
         permits OperationChange,
                 OperationRequest.CheckCapacity,
+                OperationRequest.CheckRuleCapacity,
                 OperationRequest.ReadBlocks,
                 OperationRequest.ReadRemovals,
                 OperationRequest.ReadStatuses,
@@ -54,6 +55,14 @@ public sealed interface OperationRequest
         @Override
         public void encodeFields(ByteWriter writer) {
             writer.writeVarint(newNodeCount).writeVarint(newKeyBytes).writeVarint(newLabelCount);
+        }
+    }
+
+    /** Like {@link CheckCapacity}, for rules that take ruleBytes in each shard replica, and for blockCount new blocks. */
+    record CheckRuleCapacity(long ruleBytes, int blockCount) implements OperationRequest {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarint(ruleBytes).writeVarint(blockCount);
         }
     }
 
@@ -117,7 +126,8 @@ public sealed interface OperationRequest
                 new Type(OperationChange.ChangeBlocks.class, OperationChange.ChangeBlocks::decode),
                 new Type(ReadBlocks.class, in -> new ReadBlocks(in.readVarint32(), in.readVarint())),
                 new Type(OperationChange.StartRemoval.class, OperationChange.StartRemoval::decode),
-                new Type(ReadRemovals.class, in -> new ReadRemovals(in.readVarint())));
+                new Type(ReadRemovals.class, in -> new ReadRemovals(in.readVarint())),
+                new Type(CheckRuleCapacity.class, in -> new CheckRuleCapacity(in.readVarint(), in.readVarint32())));
 
         private Codec() {}
 

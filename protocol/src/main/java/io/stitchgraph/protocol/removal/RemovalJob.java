@@ -31,6 +31,7 @@ import io.stitchgraph.protocol.removal.plan.RemovalPlanner;
 import io.stitchgraph.protocol.removal.plan.RemovalSet;
 import io.stitchgraph.protocol.staging.StagingAttempt;
 import io.stitchgraph.protocol.staging.StagingAttempt.Phase;
+import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.RemovalRule;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
@@ -102,7 +103,25 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
             if (members.isEmpty()) {
                 attempt.retryLater(this::readRemovals); // A deposed leader has answered, or the operation has ended.
             } else if (createBlocks()) {
+                checkCapacity();
+            }
+        });
+    }
+
+    /** If the rules do not fit, a removal that shares the switch runs alone later. */
+    private void checkCapacity() {
+        long ruleBytes = EdgeStore.estimateRuleBytes(
+                members.stream().map(member -> member.definition().rule()).toList());
+        attempt.callRoot(new OperationRequest.CheckRuleCapacity(ruleBytes, blocks.countHashes()), answer -> {
+            if (!answer.hasRemaining() || members.getFirst().definition().isDryRun()) {
                 attempt.readFreshVersion(this::planRemoval);
+            } else if (members.size() == 1) {
+                listener.fail(answer.readString());
+            } else {
+                members.subList(1, members.size()).clear();
+                if (createBlocks()) {
+                    checkCapacity();
+                }
             }
         });
     }

@@ -244,6 +244,10 @@ public final class ShardReplica implements StateMachine {
         return log.getDiskBytes();
     }
 
+    public long getRuleBytes() {
+        return log.getEdgeStore().getRuleBytes();
+    }
+
     public long getEdgeIndexBytes() {
         return log.getMemoryBytes();
     }

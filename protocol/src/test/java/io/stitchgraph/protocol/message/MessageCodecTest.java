@@ -161,7 +161,7 @@ class MessageCodecTest {
                             -2,
                             16,
                             3,
-                            new Capacity(4, 5, 6, 7, null),
+                            new Capacity(4, 5, 6, 7, 8, 9, null),
                             false,
                             true,
                             true,

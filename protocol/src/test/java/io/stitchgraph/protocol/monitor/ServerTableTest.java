@@ -42,7 +42,7 @@ class ServerTableTest {
                     nowNanos,
                     0,
                     0,
-                    new Capacity(1, 1, 0, 0, null),
+                    new Capacity(1, 1, 0, 0, 0, 0, null),
                     true,
                     false,
                     false,

@@ -431,6 +431,16 @@ public final class EdgeStore implements AutoCloseable {
         return content.getMemoryBytes();
     }
 
+    /** Returns the part of {@link #getMemoryBytes} that the removals take, which is on the heap. */
+    public long getRuleBytes() {
+        return content.getHistory().removals().getMemoryBytes();
+    }
+
+    /** Returns by how much rules would raise {@link #getRuleBytes}. */
+    public static long estimateRuleBytes(List<RemovalRule> rules) {
+        return rules.stream().mapToLong(RemovalIndex::estimateBytes).sum();
+    }
+
     /** Stops all work and closes the files in the background. The caller may then delete workDirectory. */
     @Override
     public void close() {

@@ -142,7 +142,31 @@ final class RemovalIndex {
         return 0;
     }
 
+    static long estimateBytes(RemovalRule rule) {
+        return switch (rule) {
+            // An edge has an entry in each direction.
+            case RemovalRule.Edges(List<Edge> edges) ->
+                edges.stream()
+                        .mapToLong(edge -> 2
+                                * estimateListingBytes(
+                                        edge.source().length + edge.target().length + edge.type().length))
+                        .sum();
+            case RemovalRule.Nodes(List<byte[]> keys) -> estimateKeyBytes(keys);
+            case RemovalRule.LoadExclusion(List<byte[]> keys) -> estimateKeyBytes(keys);
+            default -> 0;
+        };
+    }
+
+    private static long estimateKeyBytes(List<byte[]> keys) {
+        return keys.stream().mapToLong(key -> estimateListingBytes(key.length)).sum();
+    }
+
+    private static long estimateListingBytes(int byteCount) {
+        return LISTING_OVERHEAD_BYTES + 2L * byteCount;
+    }
+
     private void addRule(RemovalRule rule) {
+        memoryBytes += estimateBytes(rule);
         switch (rule) {
             case RemovalRule.Edges(List<Edge> edges) -> edges.forEach(this::addEdge);
             case RemovalRule.Nodes(List<byte[]> keys) -> keys.forEach(key -> addNode(nodesByHash, key));
@@ -159,7 +183,6 @@ final class RemovalIndex {
     private void addNode(Long2ObjectOpenHashMap<@Nullable NodeListing> listingsByHash, byte[] key) {
         long hash = partitioner.hashKey(key);
         listingsByHash.put(hash, new NodeListing(key, lastVersion, listingsByHash.get(hash)));
-        memoryBytes += LISTING_OVERHEAD_BYTES + 2L * key.length;
     }
 
     private void addEdge(Edge edge) {
@@ -175,6 +198,5 @@ final class RemovalIndex {
 
     private void addEntry(EdgeView entry) {
         entriesBySortKey.put(entry.sortKey, new EntryListing(entry, lastVersion, entriesBySortKey.get(entry.sortKey)));
-        memoryBytes += LISTING_OVERHEAD_BYTES + 2L * entry.array.length;
     }
 }

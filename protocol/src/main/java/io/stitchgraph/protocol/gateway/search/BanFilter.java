@@ -122,7 +122,7 @@ final class BanFilter {
         long wordCount = (long) GROWTH_FACTOR * words.length;
         if (keyCount <= (long) MAX_KEYS_PER_WORD * words.length
                 || wordCount * Long.BYTES
-                        > context.platform().memory().getBudget().getSearchCacheBytes()) {
+                        > context.platform().memory().getBudget().getBanFilterBytes(context.gatewayCount())) {
             return false;
         }
         words = new long[(int) wordCount];

@@ -268,11 +268,32 @@ public final class OperationCalls implements OperationService, RootCaller {
             }
             // The root ignores an unblock if a block with a new secret has overtaken it.
             Runnable retry = () -> changeBlocks(kind, requestId, createChange, remainingMillis.getAsLong(), callback);
-            callForStatus(
-                    new OperationChange.ChangeBlocks(createDefinition(kind, requestId, 0, 0), change),
+            int newBlockCount = change.blocks() ? blocks.selectEffective(change).countHashes() : 0;
+            checkBlockCapacity(
+                    newBlockCount,
                     remainingMillis.getAsLong(),
-                    forwardFailure(callback, status -> status.ifPresentOrElse(callback::handleSuccess, retry)));
+                    callback,
+                    () -> callForStatus(
+                            new OperationChange.ChangeBlocks(createDefinition(kind, requestId, 0, 0), change),
+                            remainingMillis.getAsLong(),
+                            forwardFailure(
+                                    callback, status -> status.ifPresentOrElse(callback::handleSuccess, retry))));
         });
+    }
+
+    /** Runs next if every server has the memory for blockCount more blocks, or else fails callback. */
+    private void checkBlockCapacity(int blockCount, long timeoutMillis, Callback<?> callback, Runnable next) {
+        startCall(
+                admission,
+                new OperationRequest.CheckRuleCapacity(0, blockCount),
+                timeoutMillis,
+                forwardFailure(callback, answer -> {
+                    if (answer.hasRemaining()) {
+                        callback.handleFailure(ErrorCode.RESOURCE_EXHAUSTED, answer.readString());
+                    } else {
+                        next.run();
+                    }
+                }));
     }
 
     /** The tag is a hash of the request, so that another request with the same id is not taken for a retry. */
