@@ -36,3 +36,27 @@ in 10 pages at 2 GiB. The others got a 429. The gateway's limit of 10 such pages
 The first minimum was 640 MiB, and a server with long keys reached 720. It is now 768 MiB. The last row exceeds that too,
 because the host's memory allowed a larger graph, and because the root's window, which holds keys outside the heap, was
 not counted. A window beyond its allowance now counts against the label indexes' memory, so growth is refused first.
+
+## The structures of 0.6.0
+
+| Structure | Finding | Change |
+| --- | --- | --- |
+| Rules of removals | They are on the heap, but counted only against the memory outside it, and nothing refused a removal. | With the blocks they have 1/8 of the heap. The root refuses what some server's last report has no room for. |
+| Blocks | Each gateway and the root have a copy with the history, 32 bytes for a block. None was counted. | The same share |
+| Routing buffers of the outboxes | Each replica kept up to 3 MiB, and up to 1/256 of the heap in unrouted entries. | Both follow the number of replicas on the server. |
+| Filters of banned keys | Each gateway could take 1/128 of the heap, however many there were. | Those for checks share 1/32. |
+| Caches of hubs, visited nodes, caches of neighborhoods, items of outboxes | Read in the code: they were divided among the gateways or replicas already. | None |
+
+Three servers with six shards had the budget of 768 MiB each, and got 200,000 bans, checks with `nearestBan`, and removals that each blocked
+10,000 nodes with keys of 70 bytes. No container limit was enforced, and each row is one run.
+
+| | Result | Peak resident memory |
+| --- | --- | --- |
+| Before | Writes of edges were refused early on. Two servers ended with `OutOfMemoryError` at the 18th removal. | 621 MiB |
+| After | The third removal failed with a message that names the server. Every check was answered. | 603 MiB |
+
+A report is up to half a second old, so removals in quick succession can exceed the share by a few requests, each of which is within it.
+Sharing one index of rules among a server's replicas would raise the limit by their number. It was not built, because each replica restores its own.
+
+**A server that gave no status for 3 s** had 96 shards in a heap of 320 MiB, and took writes beside a dead peer. In a repeat, the heap was about 90% full after each collection,
+and the protocol loop spent 32 of 130 s in allocation stalls. In a heap dump, 82 of 163 MiB were the empty routing buffers: one for each pair of shards.
