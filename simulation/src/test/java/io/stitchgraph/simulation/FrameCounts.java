@@ -24,6 +24,9 @@ final class FrameCounts {
     private final Map<Long, String> typesByCallId = new HashMap<>();
 
     private long messageCount;
+    private long rootLogBytes;
+    private long rootDeltaBytes;
+    private long rootDigestBytes;
 
     /** Does not count the stamp that begins each frame. */
     long getMessageCount() {
@@ -44,11 +47,37 @@ final class FrameCounts {
         types.forEach(type -> countsByType.merge(type, 1.0 / types.size(), Double::sum));
     }
 
-    /** Returns a line with the frames per second of each type. */
+    /** Counts the bytes of a frame that the root's leader sends. */
+    void addRootBytes(byte[] frame) {
+        var reader = new ByteReader(frame);
+        reader.readByte(); // The wire version.
+        while (reader.hasRemaining()) {
+            switch (MessageCodec.decode(reader, Message.class)) {
+                case Message.Replication replication ->
+                    rootLogBytes += replication.payload().length();
+                case StreamMessage.VersionUpdate update -> {
+                    rootDigestBytes += update.digest().length();
+                    rootDeltaBytes += update.shardUpdates().stream()
+                            .flatMap(shardUpdate -> shardUpdate.blocks().stream())
+                            .mapToLong(block -> block.deltas().length)
+                            .sum();
+                }
+                default -> {}
+            }
+        }
+    }
+
+    /** Returns a line with the frames per second of each type, and one with the bytes of the root's leader. */
     String formatRates(Duration duration) {
         return countsByType.entrySet().stream()
-                .map(entry -> "%9.0f %s".formatted(entry.getValue() * 1000 / duration.toMillis(), entry.getKey()))
-                .collect(Collectors.joining("\n"));
+                        .map(entry ->
+                                "%9.0f %s".formatted(entry.getValue() * 1000 / duration.toMillis(), entry.getKey()))
+                        .collect(Collectors.joining("\n"))
+                + "%nroot's leader, kB/s: Raft %d, deltas %d, digests %d"
+                        .formatted(
+                                rootLogBytes / duration.toMillis(),
+                                rootDeltaBytes / duration.toMillis(),
+                                rootDigestBytes / duration.toMillis());
     }
 
     private void addType(Message message, Set<String> types) {

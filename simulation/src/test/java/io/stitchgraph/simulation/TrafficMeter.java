@@ -3,9 +3,12 @@ package io.stitchgraph.simulation;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.testkit.NetworkConditions;
@@ -17,24 +20,31 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /**
  * Counts the frames between simulated servers under the benchmark's default load, routed as the Java client does, on a
  * network with a round trip of 2.3 ms. Simulated servers take no CPU time, so the latencies show only round trips, syncs and batching delays.
  *
  * <pre>
- * TrafficMeter SERVER_COUNT EDGES_PER_SECOND QUERIES_PER_SECOND
+ * TrafficMeter SERVER_COUNT EDGES_PER_SECOND QUERIES_PER_SECOND [OPTIONS]
  * </pre>
  */
 public final class TrafficMeter {
     private static final Duration WARMUP = Duration.ofMillis(300);
-    private static final Duration MEASUREMENT = Duration.ofMillis(250);
     /** Servers measure their round trips, which bound the pacing, only while there are checks. */
     private static final Duration PROBING_DELAY = Duration.ofSeconds(4);
 
@@ -49,7 +59,14 @@ public final class TrafficMeter {
     /** Lets the giant of the small preloaded graph be heavy. */
     private static final int HEAVY_THRESHOLD = 2000;
 
+    private static final int CLIENT_COUNT = 24;
+
     private final int serverCount;
+    private final long batchNanos;
+    private final @Nullable Batch[] batches = new Batch[CLIENT_COUNT];
+    private final Set<ClientFrame> clientFrames = new HashSet<>();
+    private final Map<String, Integer> refusalCounts = new TreeMap<>();
+    private final Map<String, Long> counterRates = new TreeMap<>();
     private final GraphCluster cluster;
     private final SplittableRandom random = new SplittableRandom(1);
     private final SyntheticGraph graph =
@@ -60,34 +77,92 @@ public final class TrafficMeter {
     private FrameCounts frameTypes = new FrameCounts();
     private List<Integer> gatewayIds;
     private long position;
+    private int requestPaymentCount = 1;
 
-    /** Rates other than messageRate are frames per second, and those of one server count both directions. */
-    record Traffic(double totalRate, double meanRate, long rootLeaderRate, long firstRelayRate, long messageRate) {}
+    /** The first three rates after totalRate are the frames per second of one server, in both directions. */
+    record Traffic(
+            double totalRate,
+            double meanRate,
+            long rootLeaderRate,
+            long firstRelayRate,
+            long messageRate,
+            long clientFrameRate,
+            long rootLeaderSentByteRate,
+            long meanSentByteRate) {}
+
+    /** The command line. */
+    static final class Options {
+        @Parameters(index = "0")
+        int serverCount;
+
+        @Parameters(index = "1")
+        int edgeRate;
+
+        @Parameters(index = "2")
+        int queryRate;
+
+        @Option(names = "--relay-threshold")
+        int relayThreshold = ClusterSettings.DEFAULT_RELAY_THRESHOLD;
+
+        @Option(names = "--zones", description = "The round trip is 0.2 ms within a zone, and 2.2 ms between zones.")
+        boolean hasDistantZones;
+
+        @Option(names = "--delay-micros", description = "The mean of a random delay at each end of a link.")
+        int delayMicros;
+
+        @Option(names = "--request-payments", description = "400 payments have 1,000 edges.")
+        int requestPaymentCount = 1;
+
+        @Option(names = "--batch-micros", description = "A client sends the payments of this interval to one server.")
+        int batchMicros;
+
+        @Option(names = "--checkpoint-bytes", description = "It also sets the rate from which the root uses a chain.")
+        int checkpointBytes = 32 << 20;
+
+        @Option(names = "--millis")
+        int durationMillis = 250;
+
+        @Option(names = "--seed")
+        long seed = 1;
+    }
+
+    private record Batch(int serverId, long endNanos) {}
+
+    private record ClientFrame(int clientId, int serverId, boolean isResponse, long nanos) {}
 
     TrafficMeter(int serverCount) {
         this(serverCount, ClusterSettings.DEFAULT_RELAY_THRESHOLD);
     }
 
-    /** Starts the cluster and preloads it. */
     TrafficMeter(int serverCount, int relayThreshold) {
-        this.serverCount = serverCount;
+        this(CommandLine.populateCommand(
+                new Options(),
+                String.valueOf(serverCount),
+                "0",
+                "0",
+                "--relay-threshold=" + relayThreshold,
+                "--checkpoint-bytes=" + (256 << 10)));
+    }
+
+    /** Starts the cluster and preloads it. */
+    private TrafficMeter(Options options) {
+        serverCount = options.serverCount;
+        batchNanos = 1000L * options.batchMicros;
         gatewayIds = IntStream.range(0, serverCount).boxed().toList();
         var servers = GraphCluster.createAddresses(serverCount);
         var defaults = ClusterSettings.createDefault(1, PlacementPlanner.countShardServers(servers), servers);
         cluster = new GraphCluster(
-                1,
+                options.seed,
                 new ClusterSettings(
                         1,
                         defaults.shardCount(),
                         defaults.foundingServers(),
                         defaults.windowEntryCount(),
                         HEAVY_THRESHOLD,
-                        256 << 10,
-                        relayThreshold,
+                        options.checkpointBytes,
+                        options.relayThreshold,
                         defaults.dedicatedThreshold()));
-        cluster.getNetwork()
-                .setConditions(
-                        NetworkConditions.RELIABLE.withLatency(Duration.ofNanos(800_000), Duration.ofNanos(1_500_000)));
+        addDelays(options);
         cluster.waitUntilReady();
         router = new ClientRouter(cluster, random);
         router.watchServer(serverCount / 2);
@@ -99,16 +174,25 @@ public final class TrafficMeter {
     }
 
     public static void main(String[] arguments) {
-        var meter = new TrafficMeter(Integer.parseInt(arguments[0]));
+        Options options = CommandLine.populateCommand(new Options(), arguments);
+        var meter = new TrafficMeter(options);
         for (int index = 0; index < 3 * PRELOAD_REQUEST_COUNT; index++) {
             meter.sendWrite(PRELOAD_REQUEST_PAYMENTS);
             meter.cluster.getScheduler().runFor(Duration.ofMillis(5));
         }
+        meter.cluster.getScheduler().runFor(SHIPPING_DELAY);
+        meter.gatewayIds.forEach(
+                id -> meter.cluster.getNetwork().setServerDelay(id, Duration.ofNanos(1000L * options.delayMicros)));
         meter.startLoad(PROBING_EDGE_RATE, 0, PROBING_DELAY);
         meter.cluster.getScheduler().runFor(PROBING_DELAY);
-        Traffic traffic =
-                meter.measureTraffic(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), MEASUREMENT);
-        System.out.printf("%s%n%s%n%s%n", meter.frameTypes.formatRates(MEASUREMENT), traffic, meter.takeLatencies());
+        // A request of whole rounds has a fixed number of edges.
+        meter.position = Math.ceilDiv(meter.position, SyntheticGraph.ROUND_PAYMENTS) * SyntheticGraph.ROUND_PAYMENTS;
+        meter.requestPaymentCount = options.requestPaymentCount;
+        Duration duration = Duration.ofMillis(options.durationMillis);
+        Traffic traffic = meter.measureTraffic(options.edgeRate, options.queryRate, duration);
+        System.out.printf(
+                "%s%n%s%nper second: %s%n%s%n",
+                meter.frameTypes.formatRates(duration), traffic, meter.counterRates, meter.takeLatencies());
     }
 
     GraphCluster getCluster() {
@@ -122,8 +206,8 @@ public final class TrafficMeter {
 
     /** Describes the latencies of the requests that have completed since the last call. */
     String takeLatencies() {
-        String text = "write-then-check %s, fresh read %s"
-                .formatted(formatPercentiles(writeNanos), formatPercentiles(readNanos));
+        String text = "write-then-check %s, fresh read %s, refusals %s"
+                .formatted(formatPercentiles(writeNanos), formatPercentiles(readNanos), refusalCounts);
         writeNanos.clear();
         readNanos.clear();
         return text;
@@ -133,7 +217,7 @@ public final class TrafficMeter {
     void startLoad(int edgeRate, int queryRate, Duration duration) {
         long endNanos = cluster.getScheduler().getNanoTime() + duration.toNanos();
         double paymentRate = (double) edgeRate * SyntheticGraph.ROUND_PAYMENTS / SyntheticGraph.ROUND_EDGES;
-        scheduleArrivals(paymentRate, endNanos, () -> sendWrite(1));
+        scheduleArrivals(paymentRate / requestPaymentCount, endNanos, () -> sendWrite(requestPaymentCount));
         scheduleArrivals(queryRate, endNanos, this::sendRead);
     }
 
@@ -143,25 +227,40 @@ public final class TrafficMeter {
         writeNanos.clear();
         readNanos.clear();
         frameTypes = new FrameCounts();
+        clientFrames.clear();
+        refusalCounts.clear();
+        Map<String, Long> startCounts = cluster.sumCounters();
         long[] frameCounts = new long[serverCount];
+        int rootLeaderId = cluster.findLeaderId(Placement.ROOT).orElseThrow();
+        long[] sentBytes = new long[serverCount];
         cluster.getNetwork().setFilter((senderId, receiverId, frame) -> {
             frameTypes.addFrame(frame);
+            if (senderId == rootLeaderId) {
+                frameTypes.addRootBytes(frame);
+            }
+            sentBytes[senderId] += frame.length;
             frameCounts[senderId]++;
             frameCounts[receiverId]++;
             return true;
         });
         cluster.getScheduler().runFor(duration);
+        cluster.sumCounters().forEach((name, count) -> {
+            long increase = count - startCounts.getOrDefault(name, 0L);
+            counterRates.compute(name, (_, _) -> increase == 0 ? null : increase * 1000 / duration.toMillis());
+        });
         long[] rates = LongStream.of(frameCounts)
                 .map(count -> count * 1000 / duration.toMillis())
                 .toArray();
         double rateSum = (double) Arrays.stream(rates).sum();
-        int rootLeaderId = cluster.findLeaderId(Placement.ROOT).orElseThrow();
         return new Traffic(
                 rateSum / 2,
                 rateSum / serverCount,
                 rates[rootLeaderId],
                 rates[0],
-                frameTypes.getMessageCount() * 1000 / duration.toMillis());
+                frameTypes.getMessageCount() * 1000 / duration.toMillis(),
+                clientFrames.size() * 1000L / duration.toMillis(),
+                sentBytes[rootLeaderId] * 1000 / duration.toMillis(),
+                Arrays.stream(sentBytes).sum() / serverCount * 1000 / duration.toMillis());
     }
 
     private void scheduleArrivals(double rate, long endNanos, Runnable sender) {
@@ -186,10 +285,12 @@ public final class TrafficMeter {
                 : router.findWriteServer(edges.stream()
                         .map(edge -> new String(edge.source(), StandardCharsets.UTF_8))
                         .toList());
-        callGateway(
+        this.<Components>callGateway(
                 routedId,
-                service -> service.writeEdges(
-                        edges, List.of(edges.getLast().target()), TIMEOUT_MILLIS, createCallback(writeNanos)));
+                paymentCount == 1,
+                writeNanos,
+                (service, callback) ->
+                        service.writeEdges(edges, List.of(edges.getLast().target()), TIMEOUT_MILLIS, callback));
     }
 
     private void sendRead() {
@@ -197,47 +298,79 @@ public final class TrafficMeter {
         byte[] source = encodeKey(edge.source());
         OptionalInt routedId = router.findReadServer(graph.getKeyCodec().formatKey(edge.source()));
         if (random.nextBoolean()) {
-            callGateway(
+            this.<Components>callGateway(
                     routedId,
-                    service -> service.readComponents(
-                            List.of(source), ReadMode.FRESH, TIMEOUT_MILLIS, createCallback(readNanos)));
+                    /* isBatched= */ false,
+                    readNanos,
+                    (service, callback) ->
+                            service.readComponents(List.of(source), ReadMode.FRESH, TIMEOUT_MILLIS, callback));
         } else {
-            callGateway(
+            this.<Connected>callGateway(
                     routedId,
-                    service -> service.readConnected(
-                            source,
-                            encodeKey(edge.target()),
-                            ReadMode.FRESH,
-                            TIMEOUT_MILLIS,
-                            createCallback(readNanos)));
+                    /* isBatched= */ false,
+                    readNanos,
+                    (service, callback) -> service.readConnected(
+                            source, encodeKey(edge.target()), ReadMode.FRESH, TIMEOUT_MILLIS, callback));
         }
     }
 
-    private void callGateway(OptionalInt routedId, Consumer<GraphService> call) {
-        int serverId = routedId.isPresent() && gatewayIds.contains(routedId.getAsInt())
-                ? routedId.getAsInt()
-                : gatewayIds.get(random.nextInt(gatewayIds.size()));
+    private <T> void callGateway(
+            OptionalInt routedId,
+            boolean isBatched,
+            List<Long> latencyNanos,
+            BiConsumer<GraphService, Callback<T>> call) {
+        int clientId = random.nextInt(CLIENT_COUNT);
+        long startNanos = cluster.getScheduler().getNanoTime();
+        Batch batch = batches[clientId];
+        if (!isBatched || batch == null || batch.endNanos() <= startNanos) {
+            batch = new Batch(
+                    routedId.isPresent() && gatewayIds.contains(routedId.getAsInt())
+                            ? routedId.getAsInt()
+                            : Draws.drawElement(random, gatewayIds),
+                    startNanos + (isBatched ? batchNanos : 0));
+            batches[clientId] = isBatched ? batch : batches[clientId];
+        }
+        int serverId = batch.serverId();
+        clientFrames.add(new ClientFrame(clientId, serverId, false, batch.endNanos()));
         GraphCluster.Incarnation gateway = cluster.getIncarnation(serverId);
-        gateway.getLoop().execute(() -> call.accept(gateway.getService()));
+        var callback = new Callback<T>() {
+            @Override
+            public void handleSuccess(T result) {
+                long nowNanos = cluster.getScheduler().getNanoTime();
+                latencyNanos.add(nowNanos - startNanos);
+                clientFrames.add(new ClientFrame(clientId, serverId, true, nowNanos));
+            }
+
+            @Override
+            public void handleFailure(ErrorCode code, String message) {
+                if (requestPaymentCount == 1 || code != ErrorCode.RESOURCE_EXHAUSTED) {
+                    throw new IllegalStateException("a request failed with code=" + code + ": " + message);
+                }
+                refusalCounts.merge(message.replaceAll("[0-9]+", "N"), 1, Integer::sum);
+            }
+        };
+        cluster.getScheduler()
+                .schedule(
+                        batch.endNanos() - startNanos,
+                        () -> gateway.getLoop().execute(() -> call.accept(gateway.getService(), callback)));
     }
 
     private byte[] encodeKey(Node node) {
         return Keys.encodeKey(graph.getKeyCodec().formatKey(node));
     }
 
-    private <T> Callback<T> createCallback(List<Long> latencyNanos) {
-        long startNanos = cluster.getScheduler().getNanoTime();
-        return new Callback<>() {
-            @Override
-            public void handleSuccess(T result) {
-                latencyNanos.add(cluster.getScheduler().getNanoTime() - startNanos);
-            }
-
-            @Override
-            public void handleFailure(ErrorCode code, String message) {
-                throw new IllegalStateException("a request failed with code=" + code + ": " + message);
-            }
-        };
+    private void addDelays(Options options) {
+        List<ServerAddress> servers = cluster.getSettings().foundingServers();
+        Duration minLatency = Duration.ofNanos(options.hasDistantZones ? 70_000 : 800_000);
+        Duration maxLatency = Duration.ofNanos(options.hasDistantZones ? 130_000 : 1_500_000);
+        cluster.getNetwork().setConditions(NetworkConditions.RELIABLE.withLatency(minLatency, maxLatency));
+        for (ServerAddress sender : servers) {
+            servers.stream()
+                    .filter(receiver ->
+                            options.hasDistantZones && !receiver.zone().equals(sender.zone()))
+                    .forEach(receiver ->
+                            cluster.getNetwork().setLinkDelay(sender.id(), receiver.id(), Duration.ofMillis(1)));
+        }
     }
 
     private static String formatPercentiles(List<Long> nanos) {
@@ -245,6 +378,7 @@ public final class TrafficMeter {
                 nanos.stream().mapToDouble(value -> value / 1e6).sorted().toArray();
         return millis.length == 0
                 ? "absent"
-                : "p50 %.1f, p99 %.1f ms".formatted(millis[millis.length / 2], millis[millis.length * 99 / 100]);
+                : "count %d, p50 %.1f, p99 %.1f ms"
+                        .formatted(millis.length, millis[millis.length / 2], millis[millis.length * 99 / 100]);
     }
 }
