@@ -23,6 +23,9 @@ public final class Admission {
     /** An edge without a pair still takes memory and space in a log, so this many of them cost as much as one pair. */
     private static final int REDUNDANT_EDGES_PER_COST = 8;
 
+    /** An estimate admits up to this many edges that are not looked up, or costLimit if that is higher. */
+    private static final int MAX_ESTIMATED_EDGES = 8192;
+
     private final ServerContext context;
     private final String requestClass;
     private final CoalescingTask sweep;
@@ -41,6 +44,9 @@ public final class Admission {
     private long sweepNanos;
     private long costInFlight;
 
+    /** The cost of an edge in the last resolved writes. It rises at once, and falls slowly. */
+    private double edgeCost = 1;
+
     public Admission(ServerContext context, String requestClass) {
         this.context = context;
         this.requestClass = requestClass;
@@ -58,6 +64,11 @@ public final class Admission {
             byteCount += key.length;
         }
         return byteCount;
+    }
+
+    /** Returns the cost of edgeCount edges until their keys are looked up, which is at most edgeCount. */
+    public int estimateEdgeCost(int edgeCount, long costLimit) {
+        return (int) Math.ceil(edgeCount * Math.min(1, Math.max(edgeCost, (double) costLimit / MAX_ESTIMATED_EDGES)));
     }
 
     public long getCostInFlight() {
@@ -88,17 +99,19 @@ public final class Admission {
         requests[slot] = request;
         deadlineNanos[slot] = nowNanos + timeoutNanos;
         costs[slot] = chargedCost;
-        minCosts[slot] = minCost;
+        minCosts[slot] = Math.min(minCost, chargedCost);
         request.setAdmission(this, slot);
         request.setTimeout(nowNanos, timeoutNanos);
         scheduleSweep(nowNanos, Math.min(timeoutNanos, context.getTimeouts().extendTimeout(SWEEP_NANOS)));
         request.start();
     }
 
-    /** The limit of writes protects the root's window, which only pairs enter. */
+    /** The limit of writes protects the root's window, which only pairs enter. The cost may exceed its estimate. */
     void releaseItems(int slot, int edgeCount, int pairCount) {
-        int pairCost = REQUEST_COST + pairCount + (edgeCount - pairCount) / REDUNDANT_EDGES_PER_COST;
-        long cost = Math.min(costs[slot], Math.max(minCosts[slot], pairCost));
+        int pairCost = pairCount + (edgeCount - pairCount) / REDUNDANT_EDGES_PER_COST;
+        double sample = (double) pairCost / edgeCount;
+        edgeCost = Math.max(sample, edgeCost + (sample - edgeCost) / 4);
+        long cost = Math.max(minCosts[slot], REQUEST_COST + pairCost);
         costInFlight -= costs[slot] - cost;
         costs[slot] = cost;
     }

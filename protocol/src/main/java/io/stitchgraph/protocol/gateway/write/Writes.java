@@ -80,7 +80,7 @@ public final class Writes {
             startWrite(
                     batches,
                     new EdgeWrite(services, appends, edges, checkKeys, callback),
-                    itemCount,
+                    batches.estimateEdgeCost(edges.size(), computeCostLimit(MIN_COST_LIMIT)) + checkKeys.size(),
                     byteCount,
                     timeoutMillis);
         } else {

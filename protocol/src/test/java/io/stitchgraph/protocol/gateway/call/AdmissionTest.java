@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.RecordingServer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -30,6 +31,32 @@ class AdmissionTest {
         List.of(first, second, third).forEach(write -> write.complete(1L));
 
         assertThat(errors).hasSize(1);
+        assertThat(admission.getCostInFlight()).isZero();
+    }
+
+    @Test
+    void estimatesFewPairsOnlyUntilTheFirstWriteWithMany() {
+        assertThat(admission.estimateEdgeCost(1000, COST_LIMIT)).isEqualTo(1000);
+        for (int index = 0; index < 20; index++) {
+            Request<Long> write = startWrite(1000, Admission.REQUEST_COST, 1000);
+            write.releaseItems(1000, 0);
+            write.complete(1L);
+        }
+        assertThat(admission.estimateEdgeCost(1000, 4 * COST_LIMIT)).isEqualTo(1000);
+        int estimate = admission.estimateEdgeCost(1000, COST_LIMIT);
+        assertThat(estimate).isEqualTo(250);
+
+        List<Request<Long>> writes = Stream.generate(() -> startWrite(estimate, Admission.REQUEST_COST, 1000))
+                .limit(7)
+                .toList();
+        writes.getFirst().releaseItems(1000, 1000);
+
+        assertThat(errors).isEmpty();
+        assertThat(admission.estimateEdgeCost(1000, COST_LIMIT)).isEqualTo(1000);
+        assertThat(admission.getCostInFlight()).isEqualTo(7 * Admission.REQUEST_COST + 6 * estimate + 1000);
+        startWrite(100, Admission.REQUEST_COST, 1000);
+        assertThat(errors).containsExactly(ErrorCode.RESOURCE_EXHAUSTED);
+        writes.forEach(write -> write.complete(1L));
         assertThat(admission.getCostInFlight()).isZero();
     }
 
