@@ -35,10 +35,16 @@ public final class RecentChanges {
     private final CoveredVersions versions = new CoveredVersions(() -> dropOldest(changes.size()));
     private VersionMarkers markers = VersionMarkers.NONE;
     private int byteCount;
+    private boolean expectsDigests = true;
 
     /** Returns the newest version that the root's leader has published to this server. */
     public long getLastVersion() {
         return versions.getLastVersion();
+    }
+
+    /** Returns false in a burst, whose versions are too large for digests, so that {@link #advanceFacts} would fail. */
+    public boolean expectsDigests() {
+        return expectsDigests;
     }
 
     /** Returns a version from that of the last removal up to version, or 0 if there is none, to version. */
@@ -50,7 +56,10 @@ public final class RecentChanges {
         if (versionUpdate.shipping().markers().version() > markers.version()) {
             markers = versionUpdate.shipping().markers();
         }
-        if (!versions.addVersionUpdate(versionUpdate)) {
+        boolean isNew = versions.addVersionUpdate(versionUpdate);
+        // A heartbeat ends a burst that no version follows.
+        expectsDigests = !isNew || versionUpdate.digest().length() > 0;
+        if (!isNew) {
             return;
         }
         // A copy, so that the network frame around the digest can be collected.

@@ -26,8 +26,10 @@ public final class PointRead<T> implements Read.Body<T> {
 
     @Override
     public void startFresh(Read<T> read) {
-        earlyReader = new NodeReader(services, read, keys, purpose);
-        earlyReader.startEarly();
+        if (services.recentChanges().expectsDigests()) {
+            earlyReader = new NodeReader(services, read, keys, purpose);
+            earlyReader.startEarly();
+        }
     }
 
     @Override

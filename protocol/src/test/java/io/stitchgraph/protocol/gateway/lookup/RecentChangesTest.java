@@ -59,6 +59,18 @@ class RecentChangesTest {
     }
 
     @Test
+    void expectsNoDigestsFromALargeVersionUntilASmallOneOrAHeartbeat() {
+        sendVersionUpdate(0, 1, Bytes.EMPTY);
+        assertThat(changes.expectsDigests()).isFalse();
+        sendVersions(2, 2);
+        assertThat(changes.expectsDigests()).isTrue();
+
+        sendVersionUpdate(2, 3, Bytes.EMPTY);
+        sendVersionUpdate(3, 3, Bytes.EMPTY);
+        assertThat(changes.expectsDigests()).isTrue();
+    }
+
+    @Test
     void stopsAtEvictedVersions() {
         sendVersions(1, 257);
 
