@@ -2,7 +2,11 @@ package io.stitchgraph.protocol.message;
 
 /**
  * Chooses the interval between a server's frames on one link. It is 0 while the server sends few frames, and grows while
- * it sends more than its budget. It never exceeds the round trip, so pacing at most doubles a hop.
+ * it sends more than its budget. It is at most the round trip, or up to two on a server that is far above its budget
+ * even then, such as the root's leader.
+ *
+ * <p>The two ends of a link take turns: a frame from the peer releases the held one. So a request waits for its link, and its
+ * response usually does not.
  * journal/link-pacing.md has the measurements. Owned by the event loop.
  */
 final class FramePacer {
@@ -27,6 +31,11 @@ final class FramePacer {
         windowStartNanos = nowNanos;
     }
 
+    /** Returns the least time between two frames on a link. hasTurn is true if the peer has sent one after the first. */
+    static long computeGapNanos(long intervalNanos, boolean hasTurn) {
+        return hasTurn ? intervalNanos * 3 / 4 : intervalNanos * 3 / 2;
+    }
+
     void setRoundTripNanos(long roundTripNanos) {
         maxIntervalNanos = roundTripNanos < MIN_ROUND_TRIP_NANOS ? 0 : Math.min(roundTripNanos, MAX_INTERVAL_NANOS);
     }
@@ -46,7 +55,7 @@ final class FramePacer {
             long nextNanos = load > 1
                     ? intervalNanos + intervalNanos / 8 + MIN_INTERVAL_NANOS
                     : (long) (intervalNanos * Math.min(load, 0.95));
-            nextNanos = Math.min(nextNanos, maxIntervalNanos);
+            nextNanos = Math.min(nextNanos, (long) (maxIntervalNanos * Math.clamp(load / 2, 1, 2)));
             intervalNanos = nextNanos < MIN_INTERVAL_NANOS ? 0 : nextNanos;
             windowStartNanos = nowNanos;
             windowFrameCount = 0;

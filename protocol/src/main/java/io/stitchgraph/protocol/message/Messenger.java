@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends messages. All that one iteration of the event loop sends to one server leave as one frame. A message to this
  * server is delivered later in the same iteration, without encoding. Under load, a frame of messages that {@link
- * Message#canWait} is held until the next tick of the {@link FramePacer}'s interval, unless its link has been idle. Owned by the
- * event loop.
+ * Message#canWait} is held until the {@link FramePacer} releases it. Owned by the event loop.
  */
 public final class Messenger {
     /** The stamp of a data directory from release 0.5.0 or earlier. Such a server exchanges only a {@link MigrationMessage}. */
@@ -35,6 +34,9 @@ public final class Messenger {
 
     /** The cost of a frame of this size is mostly that of its bytes, so holding it saves nothing. */
     private static final int MAX_HELD_BYTES = 32 << 10;
+
+    /** One timer serves all held frames. Most leave without it, when their peer's frame arrives. */
+    private static final int TICKS_PER_INTERVAL = 4;
 
     /** Receives messages. */
     public interface Handler {
@@ -67,6 +69,9 @@ public final class Messenger {
         boolean isUrgent = true;
         long flushNanos;
 
+        /** The destination has sent a frame since flushNanos. */
+        boolean hasTurn;
+
         Outbox(int destinationId) {
             this.destinationId = destinationId;
         }
@@ -86,7 +91,6 @@ public final class Messenger {
     private long stamp = FOUNDING_STAMP;
     private boolean isFlushScheduled;
     private boolean isTickScheduled;
-    private long tickNanos;
     private boolean hasDeferredTask;
     private long frameCount;
     private long messageCount;
@@ -98,8 +102,7 @@ public final class Messenger {
         this.loop = loop;
         this.network = network;
         this.handler = handler;
-        tickNanos = loop.getNanoTime();
-        pacer = new FramePacer(tickNanos);
+        pacer = new FramePacer(loop.getNanoTime());
     }
 
     /** Returns a messenger for a loop without connections, which passes each message and its destinationId to forwarder. */
@@ -180,6 +183,7 @@ public final class Messenger {
     /** Delivers the messages of a frame, or none of them if it is malformed. */
     public void handleFrame(int senderId, byte[] frame) {
         receivedBytes += frame.length;
+        passTurn(senderId);
         var reader = new ByteReader(frame);
         int frameType = reader.readByte();
         if (frameType != PLAIN_FRAME && frameType != STAMPED_FRAME) {
@@ -211,6 +215,16 @@ public final class Messenger {
 
     public long getMessageCount() {
         return messageCount;
+    }
+
+    private void passTurn(int senderId) {
+        Outbox outbox = outboxes.get(senderId);
+        if (outbox != null) {
+            outbox.hasTurn = true;
+            if (outbox.isListed) {
+                scheduleFlush();
+            }
+        }
     }
 
     private boolean admitsStamp(long peerStamp) {
@@ -264,15 +278,10 @@ public final class Messenger {
         isFlushScheduled = false;
         long nowNanos = loop.getNanoTime();
         long intervalNanos = pacer.computeIntervalNanos(nowNanos);
-        if (nowNanos - tickNanos >= intervalNanos) {
-            tickNanos = nowNanos;
-            flushOutboxes(nowNanos, 0);
-        } else {
-            flushOutboxes(nowNanos, intervalNanos);
-        }
+        flushOutboxes(nowNanos, intervalNanos);
         if (!openOutboxes.isEmpty() && !isTickScheduled) {
             isTickScheduled = true;
-            loop.schedule(tickNanos + intervalNanos - nowNanos, tickTask);
+            loop.schedule(intervalNanos / TICKS_PER_INTERVAL, tickTask);
         }
     }
 
@@ -281,12 +290,13 @@ public final class Messenger {
         flushOutboxes(loop.getNanoTime(), 0);
     }
 
-    /** Sends the urgent frames, and those whose link has been idle for idleNanos. */
-    private void flushOutboxes(long nowNanos, long idleNanos) {
+    /** Sends the urgent frames, and those that are due at intervalNanos. */
+    private void flushOutboxes(long nowNanos, long intervalNanos) {
         int heldCount = 0;
         for (int index = 0; index < openOutboxes.size(); index++) {
             Outbox outbox = openOutboxes.get(index);
-            if (outbox.isUrgent || nowNanos - outbox.flushNanos >= idleNanos) {
+            if (outbox.isUrgent
+                    || nowNanos - outbox.flushNanos >= FramePacer.computeGapNanos(intervalNanos, outbox.hasTurn)) {
                 flushOutbox(outbox, nowNanos);
             }
             outbox.isListed = outbox.frame.getLength() > 0;
@@ -306,6 +316,7 @@ public final class Messenger {
         frameCount++;
         pacer.countFrame();
         outbox.isUrgent = false;
+        outbox.hasTurn = false;
         outbox.flushNanos = nowNanos;
         outbox.frame.truncate(0);
         if (outbox.frame.getArray().length > 4 * FLUSH_BYTES) {
