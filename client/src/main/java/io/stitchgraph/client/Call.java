@@ -122,7 +122,7 @@ final class Call<T> {
         this.settings = settings;
         this.startNanos = startNanos;
         deadlineNanos = startNanos + settings.timeoutNanos();
-        firstEndpoint = transport.router.selectEndpoint(route);
+        firstEndpoint = transport.router.selectFirstEndpoint(route, startNanos);
         StreamConnection stream = route.isStreamable() ? firstEndpoint.selectStream() : null;
         boolean isStreamed = stream != null;
         home = stream != null ? stream.loop : transport.selectHttpLoop(route.isStreamable());

@@ -72,6 +72,9 @@ final class Endpoint {
     /** True if {@link ZonePreference} prefers another zone. */
     volatile boolean isDistant;
 
+    /** Its streams hold their calls until this time, which {@link WriteBatcher} sets. */
+    volatile long batchEndNanos = System.nanoTime();
+
     /** @param promptNanos the longest latency that counts as a sign of health */
     Endpoint(URI url, IoLoop loop, long promptNanos) {
         this.url = url;

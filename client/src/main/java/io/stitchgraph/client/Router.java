@@ -5,11 +5,13 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the server of each attempt: a write goes to the leader of its key's shard, a read to one of its replicas, and
- * anything else round-robin. A server that is unhealthy, marked avoid or in a distant zone is passed over. Thread-safe.
+ * anything else round-robin. A server that is unhealthy, marked avoid or in a distant zone is passed over. At some
+ * rates, {@link WriteBatcher} decides for the writes of edges. Thread-safe.
  */
 final class Router {
     /**
@@ -24,6 +26,8 @@ final class Router {
 
     private final AtomicInteger rotationIndex =
             new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
+    private final WriteBatcher batcher = new WriteBatcher(System.nanoTime());
+    private final Supplier<@Nullable Endpoint> nextLeader = this::findNextLeader;
     private volatile View view;
 
     Router(List<Endpoint> seeds) {
@@ -36,6 +40,23 @@ final class Router {
 
     void setView(View newView) {
         view = newView;
+        batcher.updateState(newView.candidates(), System.nanoTime());
+    }
+
+    /** Like {@link #selectEndpoint}, for a call that begins at startNanos. */
+    Endpoint selectFirstEndpoint(Route route, long startNanos) {
+        Endpoint batchEndpoint = route.isEdgeCheck() ? batcher.addWrite(nextLeader, startNanos) : null;
+        return batchEndpoint != null ? batchEndpoint : selectEndpoint(route);
+    }
+
+    /** Returns null unless some shard's leader has the best rank. */
+    private @Nullable Endpoint findNextLeader() {
+        View current = view;
+        ShardMap shardMap = current.shardMap();
+        Endpoint leader = shardMap == null
+                ? null
+                : findBest(current, shardMap.getLeaders(), rotationIndex.getAndIncrement(), endpoint -> false);
+        return leader != null && getRank(current, leader) == BEST_RANK ? leader : null;
     }
 
     Endpoint selectEndpoint(Route route) {

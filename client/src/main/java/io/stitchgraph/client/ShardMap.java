@@ -18,6 +18,7 @@ final class ShardMap {
 
     private final Hasher64 hasher;
     private final List<Shard> shards;
+    private final List<Endpoint> leaders;
 
     /** The leaders of fewer shards than the average leader. */
     private final List<Endpoint> spareLeaders;
@@ -27,6 +28,10 @@ final class ShardMap {
         Map<Integer, Long> shardCountsByLeader = routing.getShardsList().stream()
                 .collect(Collectors.groupingBy(Routing.Shard::getLeader, Collectors.counting()));
         double meanShardCount = (double) routing.getShardsCount() / shardCountsByLeader.size();
+        leaders = shardCountsByLeader.keySet().stream()
+                .map(endpointsById::get)
+                .filter(Objects::nonNull)
+                .toList();
         spareLeaders = shardCountsByLeader.entrySet().stream()
                 .filter(entry -> entry.getValue() < meanShardCount)
                 .map(entry -> endpointsById.get(entry.getKey()))
@@ -59,6 +64,11 @@ final class ShardMap {
         return shard.leaderShare() >= 1 || spareLeaders.isEmpty() || random.nextDouble() < shard.leaderShare()
                 ? shard.leader()
                 : spareLeaders.get(random.nextInt(spareLeaders.size()));
+    }
+
+    /** Returns each server that leads a shard once. */
+    List<Endpoint> getLeaders() {
+        return leaders;
     }
 
     int getShardCount() {

@@ -240,7 +240,12 @@ final class StreamConnection implements GrpcStream.Listener {
     private void scheduleWrite() {
         if (!isWriting && !unsentAttempts.isEmpty()) {
             isWriting = true;
-            loop.submit(writeTask);
+            long delayNanos = endpoint.batchEndNanos - System.nanoTime();
+            if (delayNanos > 0) {
+                loop.eventLoop.schedule(writeTask, delayNanos, TimeUnit.NANOSECONDS);
+            } else {
+                loop.submit(writeTask);
+            }
         }
     }
 

@@ -49,7 +49,7 @@ final class ZonePreference {
     }
 
     /** Returns 0 until half of the endpoints are measured. */
-    private static long computeMedianNanos(List<Endpoint> endpoints) {
+    static long computeMedianNanos(List<Endpoint> endpoints) {
         long[] roundTripNanos = endpoints.stream()
                 .mapToLong(endpoint -> endpoint.roundTripNanos)
                 .toArray();
