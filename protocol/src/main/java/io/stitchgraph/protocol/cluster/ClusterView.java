@@ -37,6 +37,9 @@ public final class ClusterView implements Cloneable {
 
     private static final long SUSPENSION_NANOS = 1000 * ServerContext.MILLISECOND;
 
+    /** From this size on, the root's leader has over twice the frames of another server. */
+    private static final int BUSY_ROOT_SERVER_COUNT = 25;
+
     /** The state of a view at one moment. Immutable. */
     public static final class Snapshot {
         private final ClusterView state;
@@ -358,6 +361,11 @@ public final class ClusterView implements Cloneable {
     /** Returns {@link Timeouts#DEFAULT} unless many servers share hosts. */
     public Timeouts getTimeouts() {
         return timeouts;
+    }
+
+    /** Returns true if the cluster is so large that other work should keep off the root's replicas. */
+    public boolean hasBusyRoot() {
+        return placement.servers().size() >= BUSY_ROOT_SERVER_COUNT;
     }
 
     public boolean hasRelays() {

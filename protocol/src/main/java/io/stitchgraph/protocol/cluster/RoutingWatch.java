@@ -2,6 +2,8 @@ package io.stitchgraph.protocol.cluster;
 
 import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.placement.Placement;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +33,16 @@ public final class RoutingWatch {
     private void publishRouting() {
         ClusterView view = context.view();
         Placement placement = view.getPlacement();
+        Set<Integer> avoidedIds = new TreeSet<>(view.getAvoidedIds());
+        if (view.hasBusyRoot()) {
+            // Every write and fresh read waits in its queues.
+            avoidedIds.add(view.getLeader(Placement.ROOT));
+        }
         var routing = new Routing(
                 context.serverId(),
                 context.settings().hashSeed(),
                 placement.servers(),
-                view.getAvoidedIds(),
+                avoidedIds,
                 IntStream.range(0, placement.shards().size())
                         .mapToObj(shardId -> new Routing.Shard(
                                 view.getLeader(shardId),
