@@ -218,6 +218,11 @@ public final class ReadVersions implements VersionSource {
             context.send(relayId, new ReadVersionMessage.Query(round.id, false));
             return;
         }
+        int leaderId = context.view().getLeader(Placement.ROOT);
+        if (relayId == null && !isLate && leaderId != context.serverId() && sharesLeadersRounds()) {
+            context.send(leaderId, new ReadVersionMessage.Query(round.id, false));
+            return;
+        }
         Integer backupId = rootLink.getBackupRelayId();
         if (relayId != null
                 && backupId != null
@@ -231,6 +236,16 @@ public final class ReadVersions implements VersionSource {
         for (int serverId : isQuorumUsable ? quorumIds : context.view().getHosts(Placement.ROOT)) {
             rootLink.sendToRootReplica(serverId, query);
         }
+    }
+
+    /**
+     * The root's leader can act as every server's relay. That adds a round trip to a fresh read, and takes all other servers'
+     * frames off the root's followers, which every write waits for. journal/fewer-packets.md has the measurements.
+     */
+    private boolean sharesLeadersRounds() {
+        return context.view().hasBusyRoot()
+                && !context.view().hasRelays()
+                && context.messenger().isPacing();
     }
 
     private boolean isQuorumCurrent() {
