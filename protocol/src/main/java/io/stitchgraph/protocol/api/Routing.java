@@ -6,7 +6,7 @@ import java.util.Set;
 /**
  * Where a client's calls are fastest, as one server sees it. An outdated routing costs only time.
  *
- * @param avoidedIds the servers that are slow, down, starting or about to stop
+ * @param avoidedIds the servers that are slow, down, starting or about to stop, and in a large cluster the root's leader
  * @param shards by shard id
  */
 public record Routing(

@@ -50,6 +50,32 @@ class PacingTest {
     }
 
     @Test
+    void releasesAHeldFrameSoonerOnceItsPeerHasSentOne() {
+        messenger.setRoundTripNanos(2 * ROUND_TRIP_NANOS);
+        sendForOneSecond(PEER_COUNT);
+        var query = new ReadVersionMessage.Query(0, true);
+        server.runTask(() -> {
+            for (int peerId : List.of(1, 2)) {
+                messenger.send(peerId, query);
+                messenger.flushOutboxes();
+            }
+            server.takeMessages(Message.class);
+            messenger.send(1, query);
+            messenger.send(2, query);
+            messenger.handleFrame(2, messenger.encodeFrame(List.of()));
+        });
+
+        List<Integer> receiverIds = new ArrayList<>();
+        for (int step = 0; step < 20 && receiverIds.isEmpty(); step++) {
+            server.runTask(() -> {});
+            server.takeReceiverIds(Message.class).stream().filter(id -> id <= 2).forEach(receiverIds::add);
+        }
+        assertThat(receiverIds).containsExactly(2);
+        server.runForMillis(10);
+        assertThat(server.takeReceiverIds(Message.class)).contains(1);
+    }
+
+    @Test
     void holdsNothingBelowTheBudget() {
         messenger.setRoundTripNanos(ROUND_TRIP_NANOS);
 
