@@ -34,6 +34,7 @@
     <module>mapping</module>
     <module>importer</module>
     <module>cli</module>
+    <module>kafka</module>
     <module>tools</module>
     <module>checker</module>
     <module>peers</module>

@@ -1,0 +1,198 @@
+package io.stitchgraph.kafka;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.connect.errors.ConnectException;
+
+/**
+ * Keeps the {@link BanProgress} of each source partition in a compacted topic. Owned by the task's thread.
+ *
+ * <p>Each source partition has a transactional id. A task fences that id's earlier producer before it reads the progress,
+ * so a task that was paused and has lost the partition cannot write, and therefore cannot send a change with a new version.
+ */
+final class BanProgressTopic implements AutoCloseable {
+    /** A reader waits this long for the open transaction of a killed task. */
+    private static final int TRANSACTION_TIMEOUT_MILLIS = 10_000;
+
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
+
+    /** A reader reads the newest segment in full, because it is never compacted. */
+    private static final int SEGMENT_BYTES = 16 << 20;
+
+    /** The exclusive right to write the progress of one source partition. It is unusable after an exception. */
+    final class Lease implements AutoCloseable {
+        private final KafkaProducer<String, String> producer;
+        private final String key;
+        private BanProgress progress;
+
+        private Lease(KafkaProducer<String, String> producer, String key, BanProgress progress) {
+            this.producer = producer;
+            this.key = key;
+            this.progress = progress;
+        }
+
+        /** Returns a name that no other connector, cluster, topic or partition has. */
+        String getKey() {
+            return key;
+        }
+
+        BanProgress getProgress() {
+            return progress;
+        }
+
+        /** Returns once newProgress is durable. */
+        void writeProgress(BanProgress newProgress) {
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(partition.topic(), partition.partition(), key, newProgress.encode()));
+            producer.commitTransaction();
+            progress = newProgress;
+        }
+
+        @Override
+        public void close() {
+            producer.close(Duration.ZERO);
+        }
+    }
+
+    private final Map<String, Object> clientProperties;
+    private final String connectorName;
+    private final TopicPartition partition;
+    private final Admin admin;
+    private final KafkaConsumer<String, String> consumer;
+    private final Map<String, String> valuesByKey = new HashMap<>();
+    private boolean isTopicChecked;
+
+    BanProgressTopic(SinkConfig config) {
+        clientProperties = config.originalsWithPrefix(SinkConfig.KAFKA_PREFIX);
+        connectorName = config.getConnectorName();
+        partition = new TopicPartition(config.getString(SinkConfig.PROGRESS_TOPIC), 0);
+        Map<String, Object> properties = new HashMap<>(clientProperties);
+        properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        consumer = new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+        consumer.assign(List.of(partition));
+        admin = Admin.create(clientProperties);
+    }
+
+    /** The progress is that for the topic's id and for clusterId, so it starts anew if either has been replaced. */
+    Lease acquireLease(TopicPartition source, String clusterId) {
+        if (!isTopicChecked) {
+            prepareTopic();
+            isTopicChecked = true;
+        }
+        String key = String.join(
+                "/", connectorName, clusterId, readTopicId(source.topic()).toString(), source.toString());
+        Map<String, Object> properties = new HashMap<>(clientProperties);
+        properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "stitchgraph-" + key);
+        properties.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_TIMEOUT_MILLIS);
+        var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+        try {
+            producer.initTransactions();
+            readToEnd();
+            String value = valuesByKey.get(key);
+            return new Lease(producer, key, value == null ? BanProgress.NONE : BanProgress.decode(value));
+        } catch (RuntimeException e) {
+            producer.close(Duration.ZERO);
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        try (consumer) {
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    private void prepareTopic() {
+        try {
+            readTopicId(partition.topic());
+        } catch (UnknownTopicOrPartitionException e) {
+            createTopic();
+        }
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
+        ConfigEntry policy = Objects.requireNonNull(
+                        awaitResult(admin.describeConfigs(List.of(resource)).all())
+                                .get(resource))
+                .get(TopicConfig.CLEANUP_POLICY_CONFIG);
+        if (!TopicConfig.CLEANUP_POLICY_COMPACT.equals(policy.value())) {
+            throw new ConnectException(SinkConfig.PROGRESS_TOPIC + "=" + partition.topic() + " has cleanup.policy="
+                    + policy.value() + ", but needs cleanup.policy=compact");
+        }
+    }
+
+    private void createTopic() {
+        NewTopic topic = new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
+                .configs(Map.of(
+                        TopicConfig.CLEANUP_POLICY_CONFIG,
+                        TopicConfig.CLEANUP_POLICY_COMPACT,
+                        TopicConfig.SEGMENT_BYTES_CONFIG,
+                        String.valueOf(SEGMENT_BYTES)));
+        try {
+            awaitResult(admin.createTopics(List.of(topic)).all());
+        } catch (TopicExistsException e) {
+            // Another task has created it.
+        }
+    }
+
+    private Uuid readTopicId(String topic) {
+        return Objects.requireNonNull(
+                        awaitResult(admin.describeTopics(List.of(topic)).allTopicNames())
+                                .get(topic))
+                .topicId();
+    }
+
+    /** The consumer's own end offset would stop at another task's open transaction, before later committed records. */
+    private void readToEnd() {
+        long endOffset = awaitResult(admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                        .partitionResult(partition))
+                .offset();
+        long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+        while (consumer.position(partition) < endOffset) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new TimeoutException(
+                        "could not read " + partition + " up to offset=" + endOffset + " in " + READ_TIMEOUT);
+            }
+            consumer.poll(POLL_TIMEOUT).forEach(record -> valuesByKey.put(record.key(), record.value()));
+        }
+    }
+
+    private static <T> T awaitResult(KafkaFuture<T> future) {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
+    }
+}

@@ -1,0 +1,281 @@
+package io.stitchgraph.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stitchgraph.client.ClusterBinding;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Scripted redeliveries to writers in this JVM, which stand for successive tasks, with a real broker and cluster. */
+@Timeout(200)
+class BanRedeliveryIT {
+    private static final int BASE_PORT = 29_200;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path directory;
+
+    private static SecuredCluster cluster;
+    private static KafkaBroker broker;
+
+    private final List<AutoCloseable> resources = new ArrayList<>();
+    private final List<Long> reportedOffsets = new ArrayList<>();
+    private final ErrantRecordReporter reporter = (record, _) -> {
+        reportedOffsets.add(record.kafkaOffset());
+        return CompletableFuture.completedFuture(null);
+    };
+    private final Map<String, String> properties = new HashMap<>();
+    private ClusterBinding binding;
+    private String topic;
+
+    @BeforeAll
+    static void startProcesses() throws Exception {
+        cluster = new SecuredCluster(directory, BASE_PORT, SecuredCluster.SMALL_JVM_OPTIONS);
+        broker = new KafkaBroker(directory, BASE_PORT + 10);
+        cluster.waitUntilReady();
+    }
+
+    @AfterAll
+    static void killProcesses() throws Exception {
+        for (AutoCloseable resource :
+                Stream.of(broker, cluster).filter(Objects::nonNull).toList()) {
+            resource.close();
+        }
+    }
+
+    @BeforeEach
+    void createTopic(TestInfo test) throws Exception {
+        topic = test.getTestMethod().orElseThrow().getName();
+        broker.createTopic(topic, 1);
+        properties.putAll(Map.of(
+                "name",
+                "decisions",
+                SinkConfig.URLS,
+                cluster.urls.getFirst(),
+                SinkConfig.TOKEN,
+                cluster.readToken("write"),
+                SinkConfig.CA_FILE,
+                cluster.directory.resolve("ca.pem").toString(),
+                SinkConfig.BANS,
+                "true",
+                SinkConfig.NODE_PREFIX,
+                topic + ":",
+                SinkConfig.BOOTSTRAP_SERVERS,
+                broker.address));
+    }
+
+    @AfterEach
+    void closeWriters() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void appliesChangesOfOneNodeInOrder() {
+        createWriter(reporter)
+                .writeRecords(List.of(
+                        createRecord(0, "a", true),
+                        createRecord(1, "b", false),
+                        createRecord(2, "a", true),
+                        createRecord(3, "a", false),
+                        createRecord(4, "b", true),
+                        createRecord(5, "c", true),
+                        createRecord(6, "c", false),
+                        createRecord(7, "c", true)));
+        assertThat(selectBanned("a", "b", "c")).containsExactly("b", "c");
+    }
+
+    @Test
+    void storesReasonAndReferenceOfEachRecordOnce() {
+        properties.put(SinkConfig.REFERENCE_COLUMN, "case.id");
+        List<SinkRecord> records = List.of(
+                createRecord(0, Map.of("node", "a", "banned", true, "reason", "line\nbreak", "case", Map.of("id", 7))),
+                createRecord(1, Map.of("node", "b", "banned", true, "reason", "other")),
+                createRecord(2, Map.of("node", "a", "banned", false, "reason", "appeal")));
+        createWriter(reporter).writeRecords(records);
+        createWriter(reporter).writeRecords(records);
+
+        assertThat(listHistory("a")).containsExactly("true line break 7", "false appeal null");
+        assertThat(listHistory("b")).containsExactly("true other null");
+    }
+
+    @Test
+    void keepsDecisionsAfterCrashBetweenSendAndRecordOfProgress() {
+        writeDecision("b", true);
+        List<SinkRecord> records =
+                List.of(createRecord(0, "a", true), createRecord(1, "b", false), createRecord(2, "guest", true));
+        crashAfterSending(records);
+        assertThat(selectBanned("a", "b")).containsExactly("a");
+        writeDecision("a", false);
+        writeDecision("b", true);
+
+        // The redelivery has other boundaries than the first delivery.
+        BanRecordWriter successor = createWriter(reporter);
+        successor.writeRecords(records.subList(0, 1));
+        successor.writeRecords(List.of(records.get(1), records.get(2), createRecord(3, "c", true)));
+        assertThat(selectBanned("a", "b", "c")).containsExactly("b", "c");
+        assertThat(reportedOffsets).containsExactly(2L);
+
+        successor.writeRecords(List.of(createRecord(4, "a", true), createRecord(5, "b", false)));
+        assertThat(selectBanned("a", "b")).containsExactly("a");
+    }
+
+    @Test
+    void countsNoRepeatAsNewDecision() {
+        List<SinkRecord> records = List.of(createRecord(0, "a", true), createRecord(1, "guest", true));
+        crashAfterSending(records);
+        long analystVersion = cluster.client.readVersion();
+        createWriter(reporter).writeRecords(records);
+
+        assertThat(cluster.client
+                        .changeBans(List.of(topic + ":a"), false, analystVersion)
+                        .skippedNodes())
+                .isEmpty();
+    }
+
+    @Test
+    void sendsRecordedBatchThatCrashedTaskNeverSent() {
+        writeDecision("b", true);
+        recordUnsentBatch(cluster.client.readVersion());
+        createWriter(reporter).writeRecords(List.of(createRecord(0, "a", true), createRecord(1, "b", false)));
+        assertThat(selectBanned("a", "b")).containsExactly("a");
+    }
+
+    @Test
+    void yieldsToEveryOppositeDecisionIfRecordedVersionIsLost() {
+        writeDecision("b", true);
+        recordUnsentBatch(cluster.client.readVersion() + 1_000_000);
+        createWriter(reporter).writeRecords(List.of(createRecord(0, "a", true), createRecord(1, "b", false)));
+        assertThat(selectBanned("a", "b")).containsExactly("a", "b");
+    }
+
+    @Test
+    void fencesPausedTaskThatHasLostItsPartition() {
+        BanRecordWriter pausedWriter = createWriter(reporter);
+        pausedWriter.writeRecords(List.of(createRecord(0, "a", true)));
+        List<SinkRecord> records = List.of(createRecord(1, "b", true), createRecord(2, "null", true));
+        createWriter(reporter).writeRecords(records);
+        writeDecision("b", false);
+        reportedOffsets.clear();
+
+        assertThatThrownBy(() -> pausedWriter.writeRecords(records)).isInstanceOf(KafkaException.class);
+        pausedWriter.writeRecords(records);
+        assertThat(selectBanned("a", "b")).containsExactly("a");
+        assertThat(reportedOffsets).containsExactly(2L);
+    }
+
+    @Test
+    void appliesRecordsOfRecreatedTopic() throws Exception {
+        BanRecordWriter writer = createWriter(reporter);
+        writer.writeRecords(List.of(createRecord(0, "a", true)));
+        broker.admin.deleteTopics(List.of(topic)).all().get();
+        broker.createTopic(topic, 1);
+        ChildProcess.waitUntil(
+                "the broker knows the topic",
+                () -> !broker.admin
+                        .describeTopics(List.of(topic))
+                        .allTopicNames()
+                        .get()
+                        .isEmpty());
+        writer.writeRecords(List.of(createRecord(0, "b", true)));
+        assertThat(selectBanned("a", "b")).containsExactly("a", "b");
+    }
+
+    @Test
+    void appliesRecordThatStoppedTaskAfterCorrectionOfProperties() {
+        List<SinkRecord> records = List.of(createRecord(0, "216.0", true), createRecord(1, "a", true));
+        assertThatThrownBy(() -> createWriter(null).writeRecords(records)).hasMessageContaining("formatted number");
+        properties.put(SinkConfig.VERBATIM_KEYS, "true");
+        createWriter(null).writeRecords(records);
+        assertThat(selectBanned("216.0", "a")).containsExactly("216.0", "a");
+    }
+
+    @Test
+    void refusesProgressTopicWithRetention() {
+        properties.put(SinkConfig.PROGRESS_TOPIC, topic);
+        assertThatThrownBy(() -> createWriter(reporter).writeRecords(List.of(createRecord(0, "a", true))))
+                .hasMessageContaining("needs cleanup.policy=compact");
+        assertThat(selectBanned("a")).isEmpty();
+    }
+
+    /** records must have the id "guest". Only the cluster refuses it, so a writer without a reporter stops after sending. */
+    private void crashAfterSending(List<SinkRecord> records) {
+        assertThatThrownBy(() -> createWriter(null).writeRecords(records))
+                .isInstanceOf(DataException.class)
+                .hasMessageContaining("guest");
+    }
+
+    private void recordUnsentBatch(long basedOnVersion) {
+        createClient();
+        try (var progressTopic = new BanProgressTopic(new SinkConfig(properties));
+                var lease = progressTopic.acquireLease(new TopicPartition(topic, 0), binding.getClusterId())) {
+            lease.writeProgress(new BanProgress(0, 2, basedOnVersion));
+        }
+    }
+
+    private StitchgraphClient createClient() {
+        binding = new ClusterBinding();
+        var client = new StitchgraphClient(
+                new SinkConfig(properties).createClientOptions().setClusterBinding(binding));
+        resources.add(client);
+        client.readVersion();
+        return client;
+    }
+
+    private BanRecordWriter createWriter(ErrantRecordReporter writerReporter) {
+        var config = new SinkConfig(properties);
+        StitchgraphClient client = createClient();
+        var writer = new BanRecordWriter(
+                client, binding, new RecordMapper(config), new BanProgressTopic(config), writerReporter);
+        resources.add(writer);
+        return writer;
+    }
+
+    private SinkRecord createRecord(long offset, String id, boolean isBanned) {
+        return createRecord(offset, Map.of("node", id, "banned", isBanned));
+    }
+
+    private SinkRecord createRecord(long offset, Map<String, Object> value) {
+        return new SinkRecord(topic, 0, null, null, null, value, offset);
+    }
+
+    private List<String> listHistory(String id) {
+        List<String> changes = new ArrayList<>();
+        cluster.client
+                .listBans(topic + ":" + id, ReadMode.FRESH)
+                .forEachRemaining(
+                        entry -> changes.add(entry.banned() + " " + entry.reason() + " " + entry.reference()));
+        return changes;
+    }
+
+    private void writeDecision(String id, boolean isBanned) {
+        cluster.client.writeBans(List.of(topic + ":" + id), isBanned);
+    }
+
+    private List<String> selectBanned(String... ids) {
+        return Stream.of(ids).filter(id -> cluster.isBanned(topic + ":" + id)).toList();
+    }
+}
