@@ -1,25 +1,16 @@
 package io.stitchgraph.cli.cluster;
 
-import static io.stitchgraph.cli.cluster.Commands.prepareServer;
-import static io.stitchgraph.cli.cluster.Commands.runCommand;
 import static io.stitchgraph.cli.cluster.Commands.runProcess;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.net.URI;
-import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -35,7 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AlertRulesIT {
     private static final Path RULES_FILE =
             Path.of("../deploy/prometheus-alerts.yml").toAbsolutePath();
-    private static final int SERVER_COUNT = 3;
 
     /** A series, with its values for each minute in promtool's notation: healthy for an hour, and then not. */
     private record Series(String selector, String values) {}
@@ -85,14 +75,6 @@ class AlertRulesIT {
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path path;
-
-    private final List<Process> processes = new ArrayList<>();
-    private int port;
-
-    @AfterEach
-    void killProcesses() {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
-    }
 
     @Test
     void firesEachAlertOnlyOnceItsSeriesTurnBad() throws Exception {
@@ -202,25 +184,21 @@ class AlertRulesIT {
 
     @Test
     void scrapesEverySeriesOfRulesAndAlertsOnDeadServers() throws Exception {
-        port = TestPorts.reserveRange();
-        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
-        for (int serverId = 0; serverId < SERVER_COUNT; serverId++) {
-            startProcess(prepareServer(new ClusterDirectory(path).getConfigFile(serverId), serverId));
-        }
-        startPrometheus();
-        waitForResult("sum(stitchgraph_ready) == 3 and sum(stitchgraph_servers{state='up'}) == 9");
+        try (var cluster = new ScrapedCluster(path)) {
+            // The rules lose their waiting times, which the other tests cover.
+            cluster.startProcesses(Files.readString(RULES_FILE).replaceAll(" +for: \\w+\n", ""));
+            for (String selector : findInRules("((?:stitchgraph|process)_\\w+(\\{.*?})?)")) {
+                assertThat(cluster.runQuery(selector)).as(selector).isNotEmpty();
+            }
+            cluster.waitForResult("absent(ALERTS{alertname=~'StitchgraphServer.*|StitchgraphGroup.*'})");
 
-        for (String selector : findInRules("((?:stitchgraph|process)_\\w+(\\{.*?})?)")) {
-            assertThat(runQuery(selector)).as(selector).isNotEmpty();
+            cluster.killServer(0);
+            waitForAlerts(cluster, "ServerDown", "ServerUnheard");
+            assertThat(cluster.runQuery("ALERTS{alertname='StitchgraphGroupWithoutLeader'}"))
+                    .isEmpty();
+            cluster.killServer(1);
+            waitForAlerts(cluster, "GroupWithoutLeader", "ServerCutOff", "ServerNotReady");
         }
-        waitForResult("absent(ALERTS{alertname=~'StitchgraphServer.*|StitchgraphGroup.*'})");
-
-        processes.get(0).destroyForcibly();
-        waitForAlerts("ServerDown", "ServerUnheard");
-        assertThat(runQuery("ALERTS{alertname='StitchgraphGroupWithoutLeader'}"))
-                .isEmpty();
-        processes.get(1).destroyForcibly();
-        waitForAlerts("GroupWithoutLeader", "ServerCutOff", "ServerNotReady");
     }
 
     private static Map.Entry<String, List<Series>> createCase(String alert, String selector, String values) {
@@ -240,67 +218,9 @@ class AlertRulesIT {
                 .toList();
     }
 
-    /** The rules lose their waiting times, which the other test covers. */
-    private void startPrometheus() throws IOException {
-        Files.writeString(
-                path.resolve("rules.yml"), Files.readString(RULES_FILE).replaceAll(" +for: \\w+\n", ""));
-        Files.writeString(path.resolve("prometheus.yml"), """
-                global: { scrape_interval: 2s, evaluation_interval: 500ms }
-                rule_files: [rules.yml]
-                scrape_configs:
-                  - job_name: stitchgraph
-                    scheme: https
-                    tls_config: { ca_file: ca.pem }
-                    authorization: { credentials_file: read.token }
-                    static_configs:
-                      - targets: [%s]
-                """.formatted(IntStream.range(0, SERVER_COUNT)
-                .mapToObj(id -> '"' + getHost(id) + '"')
-                .collect(Collectors.joining(", "))));
-        startProcess(new ProcessBuilder(
-                        "prometheus",
-                        "--config.file=prometheus.yml",
-                        "--storage.tsdb.path=prometheus-data",
-                        "--web.listen-address=" + getPrometheusAddress())
-                .directory(path.toFile()));
-    }
-
-    private void startProcess(ProcessBuilder builder) throws IOException {
-        processes.add(builder.redirectErrorStream(true)
-                .redirectOutput(
-                        path.resolve("process-" + processes.size() + ".log").toFile())
-                .start());
-    }
-
-    private void waitForAlerts(String... alerts) throws InterruptedException {
+    private static void waitForAlerts(ScrapedCluster cluster, String... alerts) throws InterruptedException {
         for (String alert : alerts) {
-            waitForResult("ALERTS{alertname='Stitchgraph" + alert + "',alertstate='firing'}");
+            cluster.waitForResult("ALERTS{alertname='Stitchgraph" + alert + "',alertstate='firing'}");
         }
-    }
-
-    private void waitForResult(String expression) throws InterruptedException {
-        while (runQuery(expression).isEmpty()) {
-            Thread.sleep(200);
-        }
-    }
-
-    /** Returns no series while Prometheus is starting. */
-    private JsonNode runQuery(String expression) {
-        var mapper = new ObjectMapper();
-        URI uri = URI.create(
-                "http://" + getPrometheusAddress() + "/api/v1/query?query=" + URLEncoder.encode(expression, UTF_8));
-        try (var input = uri.toURL().openStream()) {
-            return mapper.readTree(input).path("data").path("result");
-        } catch (IOException _) {
-            return mapper.createArrayNode();
-        }
-    }
-
-    private String getHost(int serverId) {
-        return "127.0.0." + (serverId + 1) + ":" + port;
-    }
-
-    private String getPrometheusAddress() {
-        return "127.0.0." + (SERVER_COUNT + 1) + ":" + port;
     }
 }
