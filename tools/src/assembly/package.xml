@@ -40,6 +40,14 @@
       <outputDirectory>client</outputDirectory>
       <destName>stitchgraph-client-${project.version}.jar</destName>
     </file>
+    <file>
+      <source>${project.basedir}/../client/target/stitchgraph-client-${project.version}-sources.jar</source>
+      <outputDirectory>client</outputDirectory>
+    </file>
+    <file>
+      <source>${project.basedir}/../client/target/stitchgraph-client-${project.version}-javadoc.jar</source>
+      <outputDirectory>client</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>

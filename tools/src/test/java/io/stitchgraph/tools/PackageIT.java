@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,6 +101,19 @@ class PackageIT {
                     .invoke(null, (Object) new String[] {"http://127.0.0.1:7400"});
             ((AutoCloseable) client).close();
             assertThat(loader.findResource("io/netty/channel/Channel.class")).isNull();
+        }
+    }
+
+    @Test
+    void hasSourcesAndJavadocOfClient() throws Exception {
+        String prefix =
+                unpackArchive().resolve("client/stitchgraph-client-" + RELEASE).toString();
+        try (var sources = new ZipFile(prefix + "-sources.jar");
+                var javadoc = new ZipFile(prefix + "-javadoc.jar")) {
+            assertThat(sources.getEntry("io/stitchgraph/client/StitchgraphClient.java"))
+                    .isNotNull();
+            assertThat(javadoc.getEntry("io/stitchgraph/client/StitchgraphClient.html"))
+                    .isNotNull();
         }
     }
 
