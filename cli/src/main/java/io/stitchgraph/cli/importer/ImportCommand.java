@@ -241,7 +241,7 @@ public final class ImportCommand implements Callable<Integer> {
             conflicts.printLists(getErrorWriter());
         }
         createReport(sink, new ClusterWriter.Result(0, List.of(), conflicts, null))
-                .printSummary("would import", isJson);
+                .printSummary("would import", isJson, 0, 0);
         return sink;
     }
 
@@ -467,9 +467,11 @@ public final class ImportCommand implements Callable<Integer> {
             long skippedLoadEdgeCount,
             Runnable printUndo) {
         ImportReport report = createReport(sink, result);
-        report.printSummary("imported", isJson);
+        long blockedEdgeCount = writer.getSkippedEdgeCount() + skippedLoadEdgeCount;
+        report.printSummary(
+                "imported", isJson, blockedEdgeCount, writer.getBlockedNodes().size());
         report.printSkippedNodes();
-        report.printBlockedRecords(writer.getSkippedEdgeCount() + skippedLoadEdgeCount, writer.getBlockedNodes());
+        report.printBlockedRecords(blockedEdgeCount, writer.getBlockedNodes());
         if (sink.getEdgeCount() > 0 && writer.getSession().getRestoreId() == RestoreSession.NO_RESTORE) {
             printUndo.run();
         }

@@ -17,12 +17,14 @@ import java.util.Set;
 
 /** Prints what an import of sink has done, and what it has left undone. */
 record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter outputWriter, PrintWriter errorWriter) {
-    void printSummary(String verb, boolean isJson) {
+    /** The summary does not count the edges and bans that the cluster has skipped for a blocked node. */
+    void printSummary(String verb, boolean isJson, long blockedEdgeCount, int blockedBanCount) {
+        long edgeCount = sink.getEdgeCount() - blockedEdgeCount;
         BanSet bans = sink.getBans();
         long skippedBanCount = result.skippedNodes().stream()
                 .filter(node -> bans.getState(node).banned())
                 .count();
-        long banCount = bans.getBannedNodes().size() - skippedBanCount;
+        long banCount = bans.getBannedNodes().size() - skippedBanCount - blockedBanCount;
         long unbanCount = bans.getUnbannedNodes().size() - result.skippedNodes().size() + skippedBanCount;
         int skippedCount =
                 result.skippedNodes().size() + result.conflicts().keptBans().size();
@@ -34,7 +36,7 @@ record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter ou
                     Locale.ROOT,
                     "{\"edgeCount\":%d,\"banCount\":%d,\"badRowCount\":%d,\"version\":%d,\"skippedNodeCount\":%d,"
                             + "\"restoreIncomplete\":%b,\"missingCellCount\":%d,\"unbanCount\":%d,\"overriddenUnbanCount\":%d}%n",
-                    sink.getEdgeCount(),
+                    edgeCount,
                     banCount,
                     sink.getBadRowCount(),
                     hasVersion ? version : null,
@@ -44,7 +46,7 @@ record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter ou
                     unbanCount,
                     overriddenCount);
         } else {
-            outputWriter.println(verb + " " + formatCount(sink.getEdgeCount(), "edge")
+            outputWriter.println(verb + " " + formatCount(edgeCount, "edge")
                     + (banCount == 0 ? "" : " and " + formatCount(banCount, "ban"))
                     + (unbanCount == 0 ? "" : " and " + formatCount(unbanCount, "unban"))
                     + (overriddenCount == 0 ? "" : ", overriding " + formatCount(overriddenCount, "unban"))

@@ -99,6 +99,19 @@ class RemovalClusterIT extends RestoreTestBase {
     }
 
     @Test
+    void countsOnlyStoredEdgesAndBansAsImported() throws Exception {
+        runSuccessfully(cluster, "remove", "nodes", JUNK, "--block", "--yes");
+        String edges = writeFile(List.of("account:1,card:1", "account:1," + JUNK));
+        String bans = writeFile(List.of("node", JUNK, "account:1"));
+
+        assertThat(runSuccessfully(cluster, "import", edges).output()).startsWith("imported 1 edge ");
+        assertThat(runSuccessfully(cluster, "import", "--bulk", "--json", edges).output())
+                .contains("\"edgeCount\":1,");
+        assertThat(runSuccessfully(cluster, "import", "--bans", bans).output())
+                .startsWith("imported 0 edges and 1 ban ");
+    }
+
+    @Test
     void skipsBlockedNodesInImportsAndBans() throws Exception {
         runSuccessfully(cluster, "remove", "nodes", JUNK, "--block", "--yes");
         String edges = writeFile(List.of("account:1,card:1", "account:1," + JUNK));
