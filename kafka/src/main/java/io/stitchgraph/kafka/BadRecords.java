@@ -3,7 +3,6 @@ package io.stitchgraph.kafka;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects records that cannot be stored, each with its first error, for the worker's dead-letter topic. */
 final class BadRecords {
     private final List<SinkRecord> records = new ArrayList<>();
-    private final Map<SinkRecord, RuntimeException> errorsByRecord = new IdentityHashMap<>();
+    private final IdentityHashMap<SinkRecord, RuntimeException> errorsByRecord = new IdentityHashMap<>();
 
     void addRecord(SinkRecord record, RuntimeException error) {
         if (errorsByRecord.putIfAbsent(record, error) == null) {

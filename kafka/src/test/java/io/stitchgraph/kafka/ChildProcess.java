@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** A JVM that a test can kill and start again. Its output is appended to a file. */
 final class ChildProcess implements AutoCloseable {
     static final String TEST_JAVA_HOME = System.getProperty("java.home");
-    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
 
     private final ProcessBuilder builder;
     private Process process;
