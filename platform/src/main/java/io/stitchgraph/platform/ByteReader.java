@@ -66,6 +66,10 @@ public final class ByteReader {
     }
 
     public long readVarint() {
+        return position < limit && array[position] >= 0 ? array[position++] : readLongVarint();
+    }
+
+    private long readLongVarint() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int next = readByte();

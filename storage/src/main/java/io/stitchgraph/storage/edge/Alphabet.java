@@ -1,5 +1,7 @@
 package io.stitchgraph.storage.edge;
 
+import static io.stitchgraph.storage.edge.AsciiWords.LOW_BITS;
+
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -25,7 +27,7 @@ final class Alphabet {
     /** For each byte, a bit for each index of ALL whose alphabet has it. */
     private static final int[] MEMBERSHIPS = computeMemberships();
 
-    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final int HEX_WIDTH = 4;
 
     final int width;
 
@@ -54,6 +56,9 @@ final class Alphabet {
 
     /** Returns the index in ALL of the first alphabet that has all bytes of array[start, end). */
     static int findIndex(byte[] array, int start, int end) {
+        if (end - start >= Long.BYTES && isLowercaseHex(array, start, end)) {
+            return 0;
+        }
         int candidates = -1;
         for (int offset = start; offset < end; offset++) {
             candidates &= MEMBERSHIPS[array[offset] & 0xFF];
@@ -62,15 +67,15 @@ final class Alphabet {
     }
 
     void packSymbols(byte[] array, int start, int end, BitWriter output) {
+        if (isLowercaseHex && end - start >= Long.BYTES) {
+            packHexDigits(array, start, end, output);
+            return;
+        }
         for (int offset = start; offset < end; offset += symbolsPerField) {
             int count = Math.min(symbolsPerField, end - offset);
             long field = 0;
-            if (isLowercaseHex && count == Long.BYTES) {
-                field = packHexDigits((long) BitWriter.LONG.get(array, offset));
-            } else {
-                for (int index = count - 1; index >= 0; index--) {
-                    field = field << width | (codes[array[offset + index] & 0xFF] & 0xFF);
-                }
+            for (int index = count - 1; index >= 0; index--) {
+                field = field << width | (codes[array[offset + index] & 0xFF] & 0xFF);
             }
             output.writeBits(field, count * width);
         }
@@ -78,12 +83,46 @@ final class Alphabet {
 
     /** Fills target[start, end), and may overwrite up to 7 bytes after it. */
     void unpackSymbols(byte[] packed, long startBit, byte[] target, int start, int end) {
+        if (isLowercaseHex) {
+            int shift = (int) startBit & 7;
+            int packedOffset = (int) (startBit >>> 3);
+            for (int offset = start; offset < end; offset += Long.BYTES, packedOffset += Integer.BYTES) {
+                BitWriter.LONG.set(
+                        target, offset, unpackHexDigits((long) BitWriter.LONG.get(packed, packedOffset) >>> shift));
+            }
+            return;
+        }
         long bitOffset = startBit;
         for (int offset = start; offset < end; offset += symbolsPerField) {
-            long field = BitWriter.readBits(packed, bitOffset);
-            BitWriter.LONG.set(target, offset, isLowercaseHex ? unpackHexDigits(field) : unpackField(field));
+            BitWriter.LONG.set(target, offset, unpackField(BitWriter.readBits(packed, bitOffset)));
             bitOffset += (long) symbolsPerField * width;
         }
+    }
+
+    /** The range has at least 8 bytes. Its last word overlaps the one before. */
+    private static boolean isLowercaseHex(byte[] array, int start, int end) {
+        for (int offset = start; offset < end - Long.BYTES; offset += Long.BYTES) {
+            if (!isLowercaseHex((long) BitWriter.LONG.get(array, offset))) {
+                return false;
+            }
+        }
+        return isLowercaseHex((long) BitWriter.LONG.get(array, end - Long.BYTES));
+    }
+
+    private static boolean isLowercaseHex(long text) {
+        return (AsciiWords.matchRange(text, '0', '9') | AsciiWords.matchRange(text, 'a', 'f')) == AsciiWords.HIGH_BITS;
+    }
+
+    /** The range has at least 8 bytes. */
+    private static void packHexDigits(byte[] array, int start, int end, BitWriter output) {
+        int offset = start;
+        for (; offset < end - Long.BYTES; offset += Long.BYTES) {
+            output.writeBits(packHexDigits((long) BitWriter.LONG.get(array, offset)), Integer.SIZE);
+        }
+        int lastWidth = (end - offset) * HEX_WIDTH;
+        output.writeBits(
+                packHexDigits((long) BitWriter.LONG.get(array, end - Long.BYTES)) >>> (Integer.SIZE - lastWidth),
+                lastWidth);
     }
 
     private long unpackField(long field) {

@@ -13,6 +13,9 @@ final class BitWriter {
 
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final int FIELD_BYTES = MAX_WIDTH / Byte.SIZE;
+    private static final long FIELD_MASK = (1L << MAX_WIDTH) - 1;
+
     private byte[] array = new byte[256];
     private int length;
     private long pendingBits;
@@ -25,9 +28,7 @@ final class BitWriter {
 
     /** value must have no bit above width, which is at most MAX_WIDTH. */
     void writeBits(long value, int width) {
-        if (length > array.length - Long.BYTES) {
-            array = Arrays.copyOf(array, 2 * array.length);
-        }
+        reserveBytes(0);
         long bits = pendingBits | value << pendingWidth;
         int totalWidth = pendingWidth + width;
         LONG.set(array, length, bits);
@@ -52,12 +53,27 @@ final class BitWriter {
 
     /** Writes bitCount bits of source from startBit. See {@link #readBits}. */
     void copyBits(byte[] source, long startBit, int bitCount) {
-        long bitOffset = startBit;
-        for (int remaining = bitCount; remaining > 0; ) {
-            int width = Math.min(remaining, MAX_WIDTH);
-            writeBits(readBits(source, bitOffset) & ((1L << width) - 1), width);
-            bitOffset += width;
-            remaining -= width;
+        // A field has whole bytes, so both shifts are the same for all fields.
+        int fieldCount = bitCount / MAX_WIDTH;
+        reserveBytes(fieldCount * FIELD_BYTES);
+        byte[] target = array;
+        int sourceOffset = (int) (startBit >>> 3);
+        int sourceShift = (int) startBit & 7;
+        int targetOffset = length;
+        int targetShift = pendingWidth;
+        long bits = pendingBits;
+        for (int count = 0; count < fieldCount; count++) {
+            bits |= ((long) LONG.get(source, sourceOffset) >>> sourceShift & FIELD_MASK) << targetShift;
+            LONG.set(target, targetOffset, bits);
+            bits >>>= MAX_WIDTH;
+            sourceOffset += FIELD_BYTES;
+            targetOffset += FIELD_BYTES;
+        }
+        length = targetOffset;
+        pendingBits = bits;
+        int lastWidth = bitCount - fieldCount * MAX_WIDTH;
+        if (lastWidth > 0) {
+            writeBits((long) LONG.get(source, sourceOffset) >>> sourceShift & ((1L << lastWidth) - 1), lastWidth);
         }
     }
 
@@ -67,5 +83,12 @@ final class BitWriter {
         length = 0;
         pendingBits = 0;
         pendingWidth = 0;
+    }
+
+    /** Makes space for byteCount bytes, and for one long after them. */
+    private void reserveBytes(int byteCount) {
+        if (length + byteCount > array.length - Long.BYTES) {
+            array = Arrays.copyOf(array, 2 * array.length + byteCount);
+        }
     }
 }

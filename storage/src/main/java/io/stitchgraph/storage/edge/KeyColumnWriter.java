@@ -64,6 +64,11 @@ final class KeyColumnWriter {
 
     private static int findPrefixEnd(byte[] array, int start, int end) {
         int offset = start;
+        if (end - start >= Long.BYTES) {
+            long lowercaseWord = (long) BitWriter.LONG.get(array, start) | 0x20 * AsciiWords.LOW_BITS;
+            long nonLetters = AsciiWords.matchRange(lowercaseWord, 'a', 'z') ^ AsciiWords.HIGH_BITS;
+            offset += Long.numberOfTrailingZeros(nonLetters) / Byte.SIZE;
+        }
         while (offset < end && (char) ((array[offset] | 0x20) - 'a') < 26) {
             offset++;
         }

@@ -14,9 +14,13 @@ final class KeyShape {
     final Alphabet alphabet;
     final int usualSuffixLength;
 
-    // The start of the prefix, padded with zeros. Two words are faster to copy than a short range.
+    // The start of the prefix, padded with zeros. Two words are faster to copy and to compare than a short range.
     private final long firstWord;
     private final long secondWord;
+
+    // The bits of those words that are not padding.
+    private final long firstMask;
+    private final long secondMask;
 
     /** The hash of the prefix, or 0 before its first use. */
     private volatile long prefixHash;
@@ -29,6 +33,9 @@ final class KeyShape {
         byte[] words = Arrays.copyOf(prefix, WORD_BYTES);
         firstWord = (long) BitWriter.LONG.get(words, 0);
         secondWord = (long) BitWriter.LONG.get(words, Long.BYTES);
+        Arrays.fill(words, 0, Math.min(prefix.length, WORD_BYTES), (byte) -1);
+        firstMask = (long) BitWriter.LONG.get(words, 0);
+        secondMask = (long) BitWriter.LONG.get(words, Long.BYTES);
     }
 
     static KeyShape decode(ByteReader reader) {
@@ -64,6 +71,11 @@ final class KeyShape {
     }
 
     boolean hasPrefix(byte[] array, int start, int end) {
-        return Arrays.equals(prefix, 0, prefix.length, array, start, end);
+        if (end - start > WORD_BYTES || start > array.length - WORD_BYTES) {
+            return Arrays.equals(prefix, 0, prefix.length, array, start, end);
+        }
+        long firstDifference = ((long) BitWriter.LONG.get(array, start) & firstMask) ^ firstWord;
+        long secondDifference = ((long) BitWriter.LONG.get(array, start + Long.BYTES) & secondMask) ^ secondWord;
+        return end - start == prefix.length && (firstDifference | secondDifference) == 0;
     }
 }

@@ -1,14 +1,17 @@
 package io.stitchgraph.storage.edge;
 
 import static io.stitchgraph.storage.edge.StoreFixture.PARTITIONER;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -83,6 +86,34 @@ class BlockCodecTest {
         for (int index = 0; index < copiedEdges.size(); index++) {
             copyReader.readEdge(index, view);
             assertThat(encodeEntry(view)).isEqualTo(copiedEdges.get(index));
+        }
+    }
+
+    /** Each byte value at each position of a hexadecimal key, which is classified and packed eight bytes at a time. */
+    @Test
+    void selectsHexAlphabetOnlyForHexDigits() {
+        for (int length = 1; length <= 25; length++) {
+            for (int position = 0; position < length; position++) {
+                for (int value = 0; value < 256; value++) {
+                    byte[] key = Arrays.copyOf("0123456789abcdef9876543210".getBytes(US_ASCII), length);
+                    key[position] = (byte) value;
+                    int alphabetIndex = Alphabet.findIndex(key, 0, length);
+                    assertThat(alphabetIndex == 0).isEqualTo("0123456789abcdef".indexOf(value) >= 0);
+
+                    int startBit = position % Byte.SIZE;
+                    var bits = new BitWriter();
+                    bits.writeBits(0, startBit);
+                    Alphabet.ALL.get(alphabetIndex).packSymbols(key, 0, length, bits);
+                    var packed = new ByteWriter();
+                    bits.finishSequence(packed);
+                    var decoded = new byte[length + Long.BYTES];
+                    Alphabet.ALL
+                            .get(alphabetIndex)
+                            .unpackSymbols(
+                                    packed.writeLong(-1).toByteArray(), Byte.SIZE + startBit, decoded, 0, length);
+                    assertThat(Arrays.copyOf(decoded, length)).isEqualTo(key);
+                }
+            }
         }
     }
 
