@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -15,6 +16,7 @@ public final class MergeBudget {
     private final Deque<Runnable> permitRequests = new ArrayDeque<>();
 
     private final Set<Runnable> heapWaiters = new LinkedHashSet<>();
+    private OptionalLong deferralEndNanos = OptionalLong.empty();
     private long heapBytes;
     private long addedBytes;
     private long lastAdditionNanos;
@@ -57,6 +59,15 @@ public final class MergeBudget {
         List<Runnable> waiters = List.copyOf(heapWaiters);
         heapWaiters.clear();
         waiters.forEach(Runnable::run);
+    }
+
+    /** Until endNanos, a store asks for the permit only if its full merge cannot wait. */
+    public void deferFullMerges(long endNanos) {
+        deferralEndNanos = OptionalLong.of(endNanos);
+    }
+
+    public boolean areFullMergesDeferred(long nowNanos) {
+        return deferralEndNanos.isPresent() && nowNanos - deferralEndNanos.getAsLong() < 0;
     }
 
     public boolean isPermitHeld() {

@@ -16,6 +16,7 @@ final class JobPacer {
     static final int WRITTEN_BYTES_PER_ADDED_BYTE = 2;
     static final int MIN_STEPS_PER_SECOND = 16;
 
+    private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(1) / MIN_STEPS_PER_SECOND;
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final EventLoop loop;
@@ -40,6 +41,11 @@ final class JobPacer {
         this.isEnabled = isEnabled;
     }
 
+    /** Returns the time in which a job writes byteCount at its minimum rate. */
+    static long computeMaxNanos(long byteCount, int stepBytes) {
+        return byteCount / stepBytes * MAX_STEP_NANOS;
+    }
+
     /** Runs step once it is due, which may be now. */
     void runWhenDue(Runnable step) {
         if (isAheadOfSchedule()) {
@@ -60,7 +66,7 @@ final class JobPacer {
     /** Returns whether the next step would have to wait. */
     boolean isAheadOfSchedule() {
         long dueStepCount = WRITTEN_BYTES_PER_ADDED_BYTE * (addedBytes.getAsLong() - startAddedBytes) / stepBytes
-                + (loop.getNanoTime() - startNanos) / (TimeUnit.SECONDS.toNanos(1) / MIN_STEPS_PER_SECOND);
+                + (loop.getNanoTime() - startNanos) / MAX_STEP_NANOS;
         return stepCount > dueStepCount && isEnabled.getAsBoolean();
     }
 }

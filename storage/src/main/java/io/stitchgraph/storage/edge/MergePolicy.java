@@ -20,6 +20,10 @@ final class MergePolicy {
     // Redundant bytes as a share of the size after a full merge.
     private static final double MAX_REDUNDANCY = 0.12;
     private static final double MAX_IDLE_REDUNDANCY = 0.04;
+    private static final double MAX_DEFERRED_REDUNDANCY = 0.4;
+
+    /** A full merge is deferred only while the disk has spare space for this many times the store. */
+    private static final int MIN_SPARE_FACTOR = 4;
 
     private static final int FILES_PER_STORE = 32;
     /** Runs below flushBytes divided by this form the lowest tier. */
@@ -76,6 +80,14 @@ final class MergePolicy {
                 || (isIdle
                         ? estimateExcessBytes(runs, MAX_IDLE_REDUNDANCY) > 0
                         : !isStage && estimateExcessBytes(runs, MAX_REDUNDANCY) > limits.minFileBytes());
+    }
+
+    /** Returns whether a full merge that is due may wait, so that more additions share its cost. */
+    boolean canDeferFullMerge(List<FileRun> runs, boolean isIdle, long spareBytes) {
+        return !isIdle
+                && runs.stream().noneMatch(FileRun::isLegacy)
+                && spareBytes / MIN_SPARE_FACTOR >= FileRun.sumFileBytes(runs)
+                && estimateExcessBytes(runs, MAX_DEFERRED_REDUNDANCY) <= limits.minFileBytes();
     }
 
     /**

@@ -117,7 +117,8 @@ final class MergeScheduler {
             }
         } else if (!policy.isFullMergeDue(listUnmergedRuns(), owner.isIdle())) {
             releasePermit();
-        } else if (policy.estimateExtraBytes(listRuns(), content.getRunBytes()) > maxExtraBytes) {
+        } else if (policy.estimateExtraBytes(listRuns(), content.getRunBytes()) > maxExtraBytes
+                || isFullMergeDeferred()) {
             postponeFullMerge();
         } else if (permitRequest == null) {
             permitRequest = new PermitRequest();
@@ -126,8 +127,16 @@ final class MergeScheduler {
             // The merge of a tier would only write files that this one rewrites.
             List.copyOf(mergesByTier.keySet()).forEach(this::cancelMerge);
             isFullMergePaused = false;
+            context.mergeBudget.deferFullMerges(context.loop.getNanoTime()
+                    + JobPacer.computeMaxNanos(FileRun.sumFileBytes(availableRuns), context.limits.stepBytes()));
             startMerge(FULL_MERGE, availableRuns);
         }
+    }
+
+    /** Limits the mean rate of a server's full merges to the minimum rate of one job, whatever the rate of additions. */
+    private boolean isFullMergeDeferred() {
+        return context.mergeBudget.areFullMergesDeferred(context.loop.getNanoTime())
+                && policy.canDeferFullMerge(listUnmergedRuns(), owner.isIdle(), context.diskBudget.getSpareBytes());
     }
 
     /** Nothing reports that a transfer has ended or that the disk has more space, so this polls. */

@@ -136,6 +136,17 @@ class EdgeDiskUseTest {
     }
 
     @Test
+    void defersFullMergeOnlyWhileStoreReceivesEdges() {
+        fixture.mergeBudget.deferFullMerges(Long.MAX_VALUE / 2);
+        addBatches(1, "account:", HEX);
+        long deferredBytes = fixture.measureDiskBytes();
+
+        fixture.runWithCheckpoints(Duration.ofSeconds(40));
+        assertThat(fixture.store.getRunCount()).isEqualTo(1);
+        assertThat((double) deferredBytes / fixture.measureDiskBytes()).isBetween(1.2, 1.5);
+    }
+
+    @Test
     void waitsForFullMergeOfOtherStoreOnServer() {
         Runnable otherMerge = () -> {};
         fixture.mergeBudget.requestPermit(otherMerge);
