@@ -27,6 +27,9 @@ final class FingerprintTable {
     private static final int NEARBY_BUCKETS = MIN_SLOT_COUNT / BUCKET_SLOTS;
     private static final long OFFSET_MASK = 0xFFFFFFFFL;
 
+    /** Each entry is on another page, and the pages of a group must fit the TLB. */
+    private static final int PREFETCH_COUNT = 32;
+
     /** Shipments are out of order by less than this many versions, unless their origin was down. */
     private static final long BASE_MARGIN = 1 << 24;
 
@@ -67,7 +70,7 @@ final class FingerprintTable {
         }
     }
 
-    /** Returns two longs for each of entries. It loads their buckets together, so that the cache misses overlap. */
+    /** Returns two longs for each of entries. */
     long[] computeFingerprints(BatchIndex entries) {
         var fingerprints = new long[2 * entries.getCount()];
         for (int index = 0; index < entries.getCount(); index++) {
@@ -77,7 +80,6 @@ final class FingerprintTable {
             fingerprints[2 * index + 1] =
                     secondHasher.hashBytesToLong(entries.getArray(), offset, length) & ~OFFSET_MASK;
         }
-        prefetchBuckets(fingerprints);
         return fingerprints;
     }
 
@@ -99,12 +101,19 @@ final class FingerprintTable {
         }
     }
 
-    private void prefetchBuckets(long[] fingerprints) {
-        long sum = 0;
-        for (int index = 0; index < fingerprints.length; index += 2) {
-            sum += getValue(getFirstBucket(fingerprints[index])) + getValue(getSecondBucket(fingerprints[index]));
+    /**
+     * Call it for each index in ascending order, before that entry's access. It loads the buckets of a group of entries
+     * together, so that their cache misses overlap.
+     */
+    void prefetchBuckets(long[] fingerprints, int index) {
+        if (index % PREFETCH_COUNT == 0) {
+            long sum = 0;
+            int end = Math.min(fingerprints.length, 2 * (index + PREFETCH_COUNT));
+            for (int offset = 2 * index; offset < end; offset += 2) {
+                sum += getValue(getFirstBucket(fingerprints[offset])) + getValue(getSecondBucket(fingerprints[offset]));
+            }
+            prefetchSum += sum;
         }
-        prefetchSum = sum;
     }
 
     private void putValue(long key, long value) {

@@ -56,6 +56,7 @@ final class RepeatCache implements CacheBudget.Entry {
                     var entries = new BatchIndex(array, offset, length);
                     long[] fingerprints = target.computeFingerprints(entries);
                     for (int index = 0; index < entries.getCount(); index++) {
+                        target.prefetchBuckets(fingerprints, index);
                         target.putVersion(fingerprints, index, entries.getVersion(index));
                     }
                     return target.getEntryCount();

@@ -40,6 +40,9 @@ final class RepeatFilter {
         long[] fingerprints = table == null ? LongArrays.EMPTY_ARRAY : table.computeFingerprints(entries);
         var searchedIndexes = new IntArrayList();
         for (int index = 0; index < entries.getCount(); index++) {
+            if (table != null) {
+                table.prefetchBuckets(fingerprints, index);
+            }
             if (table != null && isRepeatOf(table.findVersion(fingerprints, index), entries, index)) {
                 repeatIndexes.set(index);
             } else if (context.repeatRate.selectEntry()) {
