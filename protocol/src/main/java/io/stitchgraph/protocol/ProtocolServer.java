@@ -229,7 +229,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     /**
-     * Starts a further gateway on each of loops, for the calls that {@link GraphService#isCheck} accepts. Call it at most once.
+     * Starts a further gateway on each of loops, for the calls that {@link GraphService#canUseAnyGateway} accepts. Call it at most once.
      * Each result belongs to its loop.
      */
     public List<Supplier<GraphService>> startCheckGateways(List<? extends EventLoop> loops) {

@@ -320,7 +320,8 @@ final class RecordingClient {
         var call = new Call<T>(name + " on serverId=" + serverId, cluster.getScheduler(), incarnation);
         calls.add(call);
         incarnation.callService(
-                request instanceof NodeRequest<T> nodes && GraphService.isCheck(nodes.itemCount()), (loop, service) -> {
+                request instanceof NodeRequest<T> nodes && GraphService.canUseAnyGateway(nodes.itemCount()),
+                (loop, service) -> {
                     call.startTimer(loop, timeoutMillis);
                     request.accept(service, call);
                 });

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * What the connections of one HTTP thread share. The fields from httpThread on are specific to that thread.
  *
  * @param mainLink to the gateway on the protocol loop
- * @param checkLink to the gateway for checks, which is the same unless this thread has its own
+ * @param checkLink to the gateway for checks and unsliced batches, which is the same unless this thread has its own
  */
 public record ThreadContext(
         String clusterId,
@@ -33,7 +33,7 @@ public record ThreadContext(
         ServiceLink checkLink) {
     /** Returns the link for a write of edges, or a read of nodes, with itemCount edges and keys. */
     ServiceLink selectLink(int itemCount) {
-        return GraphService.isCheck(itemCount) ? checkLink : mainLink;
+        return GraphService.canUseAnyGateway(itemCount) ? checkLink : mainLink;
     }
 
     public ThreadContext withCompletionHandler(Consumer<List<Runnable>> handler) {

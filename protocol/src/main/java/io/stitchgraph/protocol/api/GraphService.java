@@ -15,9 +15,15 @@ public interface GraphService {
     /** The most edges and keys of a request that is a check. */
     int MAX_CHECK_ITEMS = 64;
 
-    /** Returns whether a write of edges, or a read of nodes, with itemCount edges and keys is a check. */
-    static boolean isCheck(int itemCount) {
-        return itemCount <= MAX_CHECK_ITEMS;
+    /** The most edges, bans or keys of a request that starts at once. A larger one is sliced, and yields to checks. */
+    int MAX_UNSLICED_ITEMS = 1000;
+
+    /**
+     * Returns whether a write of edges, or a read of nodes, with itemCount edges and keys may use any gateway of a server.
+     * Sliced requests share one queue, and so need the gateway of the protocol loop.
+     */
+    static boolean canUseAnyGateway(int itemCount) {
+        return itemCount <= MAX_UNSLICED_ITEMS;
     }
 
     void writeEdges(List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback);

@@ -84,8 +84,6 @@ public final class Gateway implements GraphService {
     /** A ranking of hubs occupies a worker on every shard. */
     private static final int HUBS_COST = MAX_LISTING_COST / 16;
 
-    private static final int MAX_UNSLICED_READ_KEYS = 1000;
-
     /** The calls that concern this server and not the graph. */
     public interface Administration {
         ServerStatus getStatus();
@@ -255,7 +253,7 @@ public final class Gateway implements GraphService {
         long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes() / context.gatewayCount();
         (isCheck ? reads : batchReads)
                 .startRequest(
-                        keys.size() <= MAX_UNSLICED_READ_KEYS
+                        keys.size() <= GraphService.MAX_UNSLICED_ITEMS
                                 ? ComponentReads.createRead(services, keys, mode, callback)
                                 : ComponentReads.createSlicedRead(services, keys, mode, callback),
                         Admission.computeCost(keys.size(), Admission.countKeyBytes(keys), MAX_READ_COST, byteLimit),

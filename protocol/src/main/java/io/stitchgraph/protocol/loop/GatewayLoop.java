@@ -155,7 +155,8 @@ final class GatewayLoop implements Gateway.Administration {
     }
 
     private IllegalStateException createRefusal() {
-        return new IllegalStateException("loopIndex=" + context.loopIndex() + " serves only checks");
+        return new IllegalStateException(
+                "loopIndex=" + context.loopIndex() + " serves only writes of edges and reads of nodes");
     }
 
     private void applySnapshot(ServerSnapshot newSnapshot) {

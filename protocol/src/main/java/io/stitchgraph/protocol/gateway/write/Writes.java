@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.ban.BanWrite;
 import io.stitchgraph.protocol.gateway.call.Admission;
@@ -29,7 +30,6 @@ import java.util.function.IntPredicate;
  * and ordinary batches, also of bans, start at once, and all other writes are sliced. Owned by the event loop.
  */
 public final class Writes {
-    private static final int MAX_ORDINARY_BATCH_EDGES = 1000;
     private static final int MAX_COST_LIMIT = 65_536;
     private static final int MIN_COST_LIMIT = 2048;
 
@@ -76,7 +76,7 @@ public final class Writes {
                     itemCount,
                     byteCount,
                     timeoutMillis);
-        } else if (edges.size() <= MAX_ORDINARY_BATCH_EDGES) {
+        } else if (edges.size() <= GraphService.MAX_UNSLICED_ITEMS) {
             startWrite(
                     batches,
                     new EdgeWrite(services, appends, edges, checkKeys, callback),
@@ -126,7 +126,7 @@ public final class Writes {
                         .toList(),
                 request,
                 onResult);
-        Request<BanResult> write = keys.size() <= MAX_ORDINARY_BATCH_EDGES
+        Request<BanResult> write = keys.size() <= GraphService.MAX_UNSLICED_ITEMS
                 ? createWrite.apply(keys, callback)
                 : new SlicedRequest<byte[], BanResult>(
                         context,
