@@ -45,6 +45,7 @@ import io.stitchgraph.http.endpoint.Router;
 import io.stitchgraph.http.endpoint.StaticEndpoints;
 import io.stitchgraph.http.grpc.ProtocolDetector;
 import io.stitchgraph.http.grpc.RoutingMessage;
+import io.stitchgraph.http.grpc.StreamBalancer;
 import io.stitchgraph.http.grpc.StreamHub;
 import io.stitchgraph.http.metrics.MetricsScrape;
 import io.stitchgraph.http.metrics.RequestStatistics;
@@ -63,6 +64,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -111,14 +113,19 @@ public final class HttpServer implements AutoCloseable {
             Path dataDirectory,
             ClusterIdentity cluster) {}
 
-    /** A gateway for checks, whose loop runs on an HTTP thread. */
-    public record CheckGateway(EventLoop loop, GraphService service) {}
+    /**
+     * A gateway for checks, whose loop runs on an HTTP thread.
+     *
+     * @param directExecutor runs a task at once as one of loop, so that a call starts while its request is in the cache
+     */
+    public record CheckGateway(EventLoop loop, Executor directExecutor, GraphService service) {}
 
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ExecutorService workers = createWorkers();
     private final RequestStatistics statistics = new RequestStatistics();
     private final Map<EventExecutor, StreamHub> streamHubs = new HashMap<>();
     private final Map<EventExecutor, ClientBuffers> clientBuffers = new HashMap<>();
+    private final StreamBalancer streamBalancer;
     private final Admission admission;
     private final Router router;
     private final ConnectionLimiter connectionLimiter;
@@ -160,7 +167,7 @@ public final class HttpServer implements AutoCloseable {
             CheckGateway own = checkGateways.get(httpLoop);
             ServiceLink checkLink = own == null
                     ? mainLink
-                    : new ServiceLink(own.service(), own.loop(), own.loop()::runAfterBatch, completions::submitBatch);
+                    : new ServiceLink(own.service(), own.loop(), own.directExecutor(), completions::submitBatch);
             contexts.put(
                     httpLoop,
                     new ThreadContext(
@@ -187,6 +194,7 @@ public final class HttpServer implements AutoCloseable {
                         context.withCompletionHandler(batch -> httpLoop.execute(() -> batch.forEach(Runnable::run))),
                         calls,
                         contexts.size())));
+        streamBalancer = new StreamBalancer(streamHubs.values());
         protocolLoop.execute(() -> service.watchRouting(routing -> {
             var message = new RoutingMessage(options.cluster().clusterId(), routing);
             streamHubs.values().forEach(hub -> hub.publishRouting(message));
@@ -289,7 +297,7 @@ public final class HttpServer implements AutoCloseable {
 
     private void acceptConnection(SocketChannel channel, @Nullable SslContext sslContext, ThreadContext context) {
         connections.add(channel);
-        ClientBuffers.Meter meter = requireNonNull(clientBuffers.get(channel.eventLoop())).new Meter();
+        var meter = new ClientBuffers.Meter(requireNonNull(clientBuffers.get(channel.eventLoop())));
         channel.pipeline().addLast(meter);
         if (sslContext != null) {
             SslHandler tlsHandler = sslContext.newHandler(channel.alloc());
@@ -301,11 +309,19 @@ public final class HttpServer implements AutoCloseable {
         meter.setOwner(connection);
         String decoderName =
                 channel.pipeline().context(PausableRequestDecoder.class).name();
-        channel.pipeline().addBefore(decoderName, null, new ProtocolDetector(() -> {
-            connection.removeHandlers();
-            meter.setOwner(requireNonNull(streamHubs.get(channel.eventLoop()))
-                    .acceptConnection(channel, !http2Limiter.admitConnection(channel) || isOverLimit));
-        }));
+        var detector = new ProtocolDetector(onInstalled -> streamBalancer.assignConnection(
+                channel,
+                () -> {
+                    connection.removeHandlers();
+                    meter.release();
+                },
+                hub -> {
+                    meter.setBuffers(requireNonNull(clientBuffers.get(channel.eventLoop())));
+                    meter.setOwner(
+                            hub.acceptConnection(channel, !http2Limiter.admitConnection(channel) || isOverLimit));
+                    onInstalled.run();
+                }));
+        channel.pipeline().addBefore(decoderName, null, detector);
     }
 
     private static CheckQueue createCheckQueue(EventExecutor httpLoop, @Nullable CheckQueue slowerQueue) {

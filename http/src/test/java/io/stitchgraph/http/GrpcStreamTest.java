@@ -251,6 +251,14 @@ class GrpcStreamTest {
         try (var client = new GrpcClient(builder, "write-token")) {
             assertThat(client.readResponse().hasRouting()).isTrue();
             assertThat(client.execute(createWrite(1, "b")).hasEdgesWritten()).isTrue();
+
+            // The next connection is then accepted on the thread of client, and moves to the other one.
+            server.connect();
+            try (var movedClient = new GrpcClient(builder, "write-token")) {
+                assertThat(movedClient.readResponse().hasRouting()).isTrue();
+                assertThat(movedClient.execute(createWrite(1, "c")).hasEdgesWritten())
+                        .isTrue();
+            }
         }
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(null, new TrustManager[] {certificate.toTrustManager()}, null);

@@ -92,13 +92,23 @@ public final class ClientBuffers {
      * Measures one connection after each read and each flush, which are the events that increase its buffers. It must be
      * the first handler of the pipeline.
      */
-    public final class Meter extends ChannelDuplexHandler {
+    public static final class Meter extends ChannelDuplexHandler {
+        private ClientBuffers buffers;
         private @Nullable ChannelHandlerContext context;
         private @Nullable Owner owner;
         private @Nullable TlsInput tlsInput;
         private long byteCount;
         private long progressCount;
         private long progressNanos;
+
+        public Meter(ClientBuffers buffers) {
+            this.buffers = buffers;
+        }
+
+        /** Called on the thread of newBuffers, to which the connection has moved after {@link #release}. */
+        public void setBuffers(ClientBuffers newBuffers) {
+            buffers = newBuffers;
+        }
 
         public void setOwner(Owner owner) {
             this.owner = owner;
@@ -122,14 +132,14 @@ public final class ClientBuffers {
             }
             readContext.fireChannelRead(message);
             measure();
-            enforceLimits();
+            buffers.enforceLimits();
         }
 
         @Override
         public void flush(ChannelHandlerContext flushContext) {
             flushContext.flush();
             measure();
-            enforceLimits();
+            buffers.enforceLimits();
         }
 
         private void measure() {
@@ -154,17 +164,20 @@ public final class ClientBuffers {
 
         private void setByteCount(long newByteCount) {
             if (byteCount == 0 && newByteCount > 0) {
-                chargedMeters.add(this);
+                buffers.chargedMeters.add(this);
             } else if (byteCount > 0 && newByteCount == 0) {
-                chargedMeters.remove(this);
+                buffers.chargedMeters.remove(this);
             }
-            totalBytes += newByteCount - byteCount;
+            buffers.totalBytes += newByteCount - byteCount;
             byteCount = newByteCount;
         }
 
-        private void release() {
+        /** Stops measuring until the next {@link #setOwner}. A second call touches no state of the thread. */
+        public void release() {
             owner = null;
-            setByteCount(0);
+            if (byteCount > 0) {
+                setByteCount(0);
+            }
         }
 
         private void evict() {

@@ -45,6 +45,7 @@ public final class HttpThreads {
                         loop.getIoLoop(),
                         new HttpServer.CheckGateway(
                                 loop,
+                                loop::runTask,
                                 CompletableFuture.supplyAsync(services.get(index), loop)
                                         .join()));
             }

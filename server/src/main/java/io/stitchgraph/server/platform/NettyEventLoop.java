@@ -137,7 +137,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         }
     }
 
-    private void runTask(Runnable task) {
+    void runTask(Runnable task) {
         try {
             task.run();
         } catch (Throwable failure) {
@@ -166,6 +166,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             long startNanos = System.nanoTime();
             boolean hasRunTasks = super.runAllTasks(timeoutNanos);
             runBatch(startNanos, hasRunTasks);
+            if (super.hasTasks()) {
+                // The batch has completed calls, whose responses should not wait for the next requests to be read.
+                runBatch(System.nanoTime(), super.runAllTasks(timeoutNanos));
+            }
             return hasRunTasks;
         }
 
