@@ -6,6 +6,7 @@ import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.checker.Request.Purpose;
 import io.stitchgraph.oracle.Edge;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +30,14 @@ final class RemovalClient {
         BLOCK,
         UNBLOCK,
         LOAD,
-        VERSIONS
+        VERSIONS,
+        EXPIRY
     }
 
+    /** An expiry names the time that precedes its first request by this much. */
+    static final Duration EDGE_LIFETIME = Duration.ofSeconds(5);
+
+    private static final Duration EXPIRY_PERIOD = Duration.ofSeconds(1);
     private static final int MAX_VERSION_COUNT = 20;
     private static final Duration PAUSE_FOR_EACH_ROUND = Duration.ofSeconds(40);
 
@@ -65,6 +71,12 @@ final class RemovalClient {
 
     synchronized void runOperation(RandomGenerator random, Kind kind) throws InterruptedException {
         finishPendingOperation(random);
+        if (operationCount == 0) {
+            double periodDays =
+                    (double) EXPIRY_PERIOD.toMillis() / Duration.ofDays(1).toMillis();
+            operations.sendUntilVerdict(
+                    random, Request.createPost(Request.SETTINGS, Map.of("expiryPeriodDays", periodDays)));
+        }
         String requestId = "removal-" + ++operationCount;
         List<String> readKeys = new ArrayList<>();
         Map<String, Object> body = new HashMap<>(createSelector(random, kind, requestId, readKeys));
@@ -131,6 +143,13 @@ final class RemovalClient {
                 String loadId = operations.takeDoneLoadId();
                 yield loadId == null ? Map.of() : Map.of("loadOperationId", loadId);
             }
+            case EXPIRY ->
+                // It would also match the edges that the history has no writes for.
+                client.isBesideBench() || generator.getPreloadVersion() > 0
+                        ? Map.of()
+                        : Map.of(
+                                "lastSeenBefore",
+                                Instant.now().minus(EDGE_LIFETIME).toString());
             case VERSIONS -> {
                 // A range would also match the edges of bench, which checks its own answers.
                 long toVersion = generator.getLatestVersion();

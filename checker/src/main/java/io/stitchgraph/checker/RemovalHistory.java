@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +100,12 @@ final class RemovalHistory {
                 removalsByVersion
                         .computeIfAbsent(version, _ -> new ArrayList<>())
                         .add(new Removal(
-                                parseSelector(body),
+                                body.has("lastSeenBefore")
+                                        ? new Removal.Expiry(
+                                                Json.getLong(end.parseResponse(), "lastSeenBeforeVersion"),
+                                                change.firstRequest.startMicros()
+                                                        - TimeUnit.MICROSECONDS.convert(RemovalClient.EDGE_LIFETIME))
+                                        : parseSelector(body),
                                 false,
                                 createOutcome.createOutcome(
                                         change.firstRequest.startMicros(), end.endMicros(), version),

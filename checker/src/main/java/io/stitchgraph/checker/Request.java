@@ -31,6 +31,7 @@ record Request(
     static final String FINISH_LOAD_PART = "/v1/loads/finish-part";
     static final String AUDITS = "/v1/audits";
     static final String REMOVALS = "/v1/removals";
+    static final String SETTINGS = "/v1/admin/settings";
     static final String UNBLOCKS = "/v1/unblocks";
     static final String OPERATION = "/v1/operations/";
     static final String CANCEL_OPERATION = "/v1/operations/cancel";

@@ -16,6 +16,7 @@ import io.stitchgraph.cli.query.NeighborsCommand;
 import io.stitchgraph.cli.query.OperationsCommand;
 import io.stitchgraph.cli.query.PathCommand;
 import io.stitchgraph.cli.query.RemoveCommand;
+import io.stitchgraph.cli.query.SettingsCommand;
 import io.stitchgraph.cli.query.StatusCommand;
 import io.stitchgraph.cli.query.UnblockCommand;
 import io.stitchgraph.cli.query.VersionCommand;
@@ -106,6 +107,7 @@ public final class Main {
                 HubsCommand.class,
                 VersionCommand.class,
                 RemoveCommand.class,
+                SettingsCommand.class,
                 UnblockCommand.class,
                 StatusCommand.class,
                 AuditCommand.class,

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -335,6 +336,24 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
     public CompletableFuture<Page<BanEvent>> readNextBanPage(String cursor, int limit) {
         return sendGet(
                 () -> "/v1/bans?cursor=" + encodeParameter(cursor) + "&limit=" + limit, ResponseDecoder::decodeBanPage);
+    }
+
+    public CompletableFuture<Map<String, OptionalDouble>> readSettings() {
+        return sendGet(() -> "/v1/settings", ResponseDecoder::decodeSettings);
+    }
+
+    public CompletableFuture<Map<String, OptionalDouble>> changeSettings(Map<String, OptionalDouble> changes) {
+        byte[] body = RequestEncoder.encodeObject(json -> {
+            for (Map.Entry<String, OptionalDouble> change : changes.entrySet()) {
+                if (change.getValue().isPresent()) {
+                    json.writeNumberField(change.getKey(), change.getValue().getAsDouble());
+                } else {
+                    json.writeNullField(change.getKey());
+                }
+            }
+        });
+        return send(
+                Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/admin/settings", body), ResponseDecoder::decodeSettings);
     }
 
     public CompletableFuture<VersionTime> findVersion(Instant time) {

@@ -46,6 +46,10 @@ final class JsonObject {
         return convert(name, fields.get(name), Integer.class);
     }
 
+    double getDouble(String name) {
+        return convert(name, fields.get(name), Number.class).doubleValue();
+    }
+
     long getLong(String name) {
         return convert(name, fields.get(name), Number.class).longValue();
     }

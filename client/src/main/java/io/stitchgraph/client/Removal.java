@@ -1,5 +1,6 @@
 package io.stitchgraph.client;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 
@@ -49,6 +50,11 @@ public final class Removal {
             json.writeNumberField("fromVersion", fromVersion);
             json.writeNumberField("toVersion", toVersion);
         });
+    }
+
+    /** Matches the edges that no write has named since time, which may be rounded down by a week. */
+    public static Removal ofLastSeenBefore(Instant time) {
+        return new Removal(json -> json.writeStringField("lastSeenBefore", time.toString()));
     }
 
     /** Returns another operation, which also removes the unbanned nodes that it leaves without an edge. */

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,14 @@ final class ResponseDecoder {
 
     static Page<String> decodeMemberPage(JsonObject json) {
         return decodePage(json, json.getValues("members", String.class));
+    }
+
+    static Map<String, OptionalDouble> decodeSettings(JsonObject json) {
+        Map<String, OptionalDouble> settings = new LinkedHashMap<>();
+        json.listNames()
+                .forEach(name -> settings.put(
+                        name, json.hasValue(name) ? OptionalDouble.of(json.getDouble(name)) : OptionalDouble.empty()));
+        return settings;
     }
 
     static Page<BanEvent> decodeBanPage(JsonObject json) {

@@ -5,7 +5,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -378,6 +380,16 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     /** Returns the newest version that was committed by time. It throws VERSION_EXPIRED for a time before the cluster's history. */
     public VersionTime findVersion(Instant time) {
         return transport.await(() -> async.findVersion(time));
+    }
+
+    /** Returns the settings that can change while the cluster runs, such as edgeLifetimeDays. An empty value stands for the default. */
+    public Map<String, OptionalDouble> readSettings() {
+        return transport.await(async::readSettings);
+    }
+
+    /** Changes some of those settings for the whole cluster, and returns all. It needs the admin role. */
+    public Map<String, OptionalDouble> changeSettings(Map<String, OptionalDouble> changes) {
+        return transport.await(() -> async.changeSettings(changes));
     }
 
     /** Returns when version was committed. */

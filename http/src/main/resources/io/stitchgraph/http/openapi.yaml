@@ -695,6 +695,40 @@ paths:
                   foundedReplicaCount: { type: integer }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/settings:
+    get:
+      operationId: readSettings
+      summary: Reads the settings that can change while the cluster runs.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The settings.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Settings" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/admin/settings:
+    post:
+      operationId: changeSettings
+      summary: Changes the settings in the body for the whole cluster, and keeps the others. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Settings" }
+            example: { edgeLifetimeDays: 400 }
+      responses:
+        "200":
+          description: The settings after the change, which is durable.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Settings" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/admin/finalize-upgrade:
     post:
       operationId: finalizeUpgrade
@@ -1279,9 +1313,24 @@ components:
         edgeCount: { type: integer, format: int64 }
         version: { type: integer, format: int64, description: "The version at the part's first end, and the basedOnVersion of its unbans." }
         digest: { type: integer, format: int64, description: Absent if the part's end had none. }
+    Settings:
+      type: object
+      description: Null stands for the default.
+      additionalProperties: false
+      properties:
+        edgeLifetimeDays:
+          type: [number, "null"]
+          minimum: 0.000001
+          maximum: 36500
+          description: Routinely removes the edges that no write has named for this long, and the unbanned nodes that lose their last edge. Off by default.
+        expiryPeriodDays:
+          type: [number, "null"]
+          minimum: 0.000001
+          maximum: 36500
+          description: The precision of expiry. The default is a tenth of edgeLifetimeDays, and at most 6.
     RemovalStart:
       type: object
-      description: It has exactly one of edges, nodes, loadOperationId, and fromVersion with toVersion.
+      description: It has exactly one of edges, nodes, loadOperationId, lastSeenBefore, and fromVersion with toVersion.
       additionalProperties: false
       properties:
         edges:
@@ -1300,6 +1349,7 @@ components:
         loadOperationId: { type: string, description: Matches the edges of this bulk load that no other write or load has stored. }
         fromVersion: { $ref: "#/components/schemas/Version", description: Matches the edges whose first version is from this one to toVersion. }
         toVersion: { $ref: "#/components/schemas/Version" }
+        lastSeenBefore: { type: string, format: date-time, description: Matches the edges that no write has named since this time. It may be rounded down by a week. }
         removeIsolatedNodes: { type: boolean, default: false, description: Also removes the unbanned nodes that are left without an edge. }
         dryRun: { type: boolean, default: false, description: Only reports removedEdgeCount. }
         requestId: { type: string, maxLength: 128, description: A request with the same id returns the same operation. }
@@ -1364,6 +1414,7 @@ components:
         componentCount: { type: integer, format: int64 }
         largestComponentSize: { type: integer, format: int64 }
         removedEdgeCount: { type: integer, format: int64 }
+        lastSeenBeforeVersion: { type: integer, format: int64, description: The version to which lastSeenBefore was rounded down. }
         removedNodeCount: { type: integer, format: int64, description: Absent from a dry run and from a removal that shared its version. }
         mismatchCount: { type: integer, format: int64, description: "An audit passes if this is 0." }
         uncheckedReplicaCount: { type: integer, format: int64, description: The replicas that an audit could not reach. }

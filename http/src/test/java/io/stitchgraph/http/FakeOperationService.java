@@ -7,6 +7,8 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RemovalRequest;
+import io.stitchgraph.protocol.api.Setting;
+import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.block.BlockChange;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
@@ -24,6 +26,7 @@ import io.stitchgraph.protocol.operation.PartEnd;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -76,6 +79,11 @@ final class FakeOperationService implements OperationService {
             String requestId, RemovalRequest request, long timeoutMillis, Callback<OperationStatus> callback) {
         lastRemoval = request;
         startOperation(new OperationRecord.Definition(OperationKind.REMOVAL, requestId, TAG, 0, 0), null, callback);
+    }
+
+    @Override
+    public void changeSettings(Map<Setting, OptionalDouble> changes, long timeoutMillis, Callback<Settings> callback) {
+        callback.handleSuccess(Settings.NONE.withChanges(changes));
     }
 
     @Override

@@ -46,6 +46,18 @@ public record Removal(
         }
     }
 
+    /**
+     * Matches the edges that no write or load has stored since periodVersion.
+     *
+     * @param lastSeenTime at least the time in the request. A write that begins from then on keeps its edges.
+     */
+    public record Expiry(long periodVersion, long lastSeenTime) implements Selector {
+        @Override
+        public boolean namesEdge(Edge edge, long firstVersion) {
+            return firstVersion < periodVersion;
+        }
+    }
+
     public long getVersion() {
         return outcome.version();
     }

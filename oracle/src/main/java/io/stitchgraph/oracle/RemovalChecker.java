@@ -13,7 +13,7 @@ import java.util.TreeSet;
 
 /** Checks that the version of each removal equals the version before it without what matches, and has no other change. */
 final class RemovalChecker {
-    /** Whether a removal must take an edge. Only the undoing of a load depends on writes whose outcome may be unknown. */
+    /** Whether a removal must take an edge. Only an expiry and the undoing of a load depend on writes whose outcome may be unknown. */
     private enum Match {
         NEVER,
         POSSIBLE,
@@ -32,6 +32,7 @@ final class RemovalChecker {
     private final List<Ban> bans = new ArrayList<>();
     private final Map<String, Long> startTimesByIdempotencyKey = new HashMap<>();
     private final Set<Edge> undoneEdges = new HashSet<>();
+    private final boolean hasExpiry;
     private final Map<Edge, List<Write>> writesByEdge = new HashMap<>();
     private final Map<Edge, List<BulkLoad>> loadsByEdge = new HashMap<>();
 
@@ -42,6 +43,7 @@ final class RemovalChecker {
         removals = history.getSegments().stream()
                 .flatMap(segment -> segment.removals().stream())
                 .toList();
+        hasExpiry = removals.stream().anyMatch(removal -> removal.selector() instanceof Removal.Expiry);
         for (Removal removal : removals) {
             if (removal.selector() instanceof Removal.Load load) {
                 undoneEdges.addAll(load.edges());
@@ -56,7 +58,7 @@ final class RemovalChecker {
                         ? outcome.version()
                         : outcome.priorObservedVersion() + 1);
         edges.stream()
-                .filter(undoneEdges::contains)
+                .filter(this::dependsOnWrites)
                 .forEach(edge -> writesByEdge
                         .computeIfAbsent(edge, _ -> new ArrayList<>())
                         .add(write));
@@ -65,7 +67,7 @@ final class RemovalChecker {
     void addLoad(BulkLoad load) {
         if (load.state() != BulkLoad.State.FAILED) {
             load.edges().stream()
-                    .filter(undoneEdges::contains)
+                    .filter(this::dependsOnWrites)
                     .forEach(edge -> loadsByEdge
                             .computeIfAbsent(edge, _ -> new ArrayList<>())
                             .add(load));
@@ -104,13 +106,15 @@ final class RemovalChecker {
         }
     }
 
-    /** The count for a load depends on other writes, so it has only an upper bound. */
+    /** The count for a load or an expiry depends on other writes, so it has only an upper bound. */
     void checkDryRun(Removal.Selector selector, long version, long edgeCount, Object evidence) {
         long namedCount = history.getExport(version).edgeVersions.entrySet().stream()
                 .filter(entry -> entry.getValue() <= version && selector.namesEdge(entry.getKey(), entry.getValue()))
                 .count();
         findings.addCount("dry runs", 1);
-        if (selector instanceof Removal.Load ? edgeCount > namedCount : edgeCount != namedCount) {
+        if (selector instanceof Removal.Load || selector instanceof Removal.Expiry
+                ? edgeCount > namedCount
+                : edgeCount != namedCount) {
             findings.addViolation(Rule.REMOVALS, "expected removedEdgeCount=" + namedCount, evidence);
         }
     }
@@ -233,6 +237,9 @@ final class RemovalChecker {
         if (!removal.selector().namesEdge(edge, firstVersion)) {
             return Match.NEVER;
         }
+        if (removal.selector() instanceof Removal.Expiry expiry) {
+            return matchExpiry(expiry, removal.getVersion(), edge);
+        }
         if (!(removal.selector() instanceof Removal.Load undone)) {
             return Match.CERTAIN;
         }
@@ -265,6 +272,44 @@ final class RemovalChecker {
             }
         }
         return match;
+    }
+
+    private Match matchExpiry(Removal.Expiry expiry, long version, Edge edge) {
+        Match match = Match.CERTAIN;
+        for (Write write : writesByEdge.getOrDefault(edge, List.of())) {
+            Outcome outcome = write.outcome();
+            if (outcome.version() < version
+                    && (write.storedVersion() >= expiry.periodVersion()
+                            || outcome.startTime() >= expiry.lastSeenTime())) {
+                return Match.NEVER;
+            }
+            if (outcome.priorObservedVersion() < version - 1 && !hasEndedBefore(outcome, expiry.periodVersion())) {
+                match = Match.POSSIBLE;
+            }
+        }
+        for (BulkLoad load : loadsByEdge.getOrDefault(edge, List.of())) {
+            if (load.state() == BulkLoad.State.UNKNOWN) {
+                match = load.priorObservedVersion() < version - 1 ? Match.POSSIBLE : match;
+            } else if (load.version() >= expiry.periodVersion()
+                    && load.version() < version
+                    && !isUndone(load, version)) {
+                return Match.NEVER;
+            }
+        }
+        findings.addCount("edges whose expiry is " + match, 1);
+        return match;
+    }
+
+    /** A copy that the cluster has sent again can be stored until the next removal, whatever that removes. */
+    private boolean hasEndedBefore(Outcome write, long version) {
+        return write.isAcknowledged()
+                && removals.stream()
+                        .anyMatch(removal -> removal.getVersion() <= version
+                                && removal.outcome().startTime() > write.endTime());
+    }
+
+    private boolean dependsOnWrites(Edge edge) {
+        return hasExpiry || undoneEdges.contains(edge);
     }
 
     private boolean isUndone(BulkLoad load, long version) {

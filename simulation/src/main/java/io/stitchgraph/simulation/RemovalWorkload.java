@@ -7,6 +7,8 @@ import static io.stitchgraph.simulation.ViolationError.checkThat;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.protocol.api.RemovalRequest;
+import io.stitchgraph.protocol.api.Setting;
+import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.simulation.History.TextEdge;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -41,6 +44,7 @@ final class RemovalWorkload {
     private final Map<String, Long> counters = new TreeMap<>();
     private int pendingUnblockCount;
     private boolean isStopped;
+    private boolean hasShortPeriods;
 
     RemovalWorkload(
             GraphCluster cluster,
@@ -59,6 +63,20 @@ final class RemovalWorkload {
     }
 
     void startRemovals() {
+        if (drawChance(random, 0.6)) {
+            var periodDays = OptionalDouble.of(drawLogUniform(random, 200, 3_000)
+                    / (double) Duration.ofDays(1).toMillis());
+            caller.<Settings>retryCall(
+                    "changeSettings",
+                    (service, callback) -> service.changeSettings(
+                            Map.of(Setting.EXPIRY_PERIOD_DAYS, periodDays), OperationCaller.TIMEOUT_MILLIS, callback),
+                    () -> isStopped,
+                    _ -> hasShortPeriods = true);
+        }
+        startNextRemoval();
+    }
+
+    private void startNextRemoval() {
         if (isStopped || removers.size() == MAX_REMOVAL_COUNT) {
             return;
         }
@@ -77,7 +95,7 @@ final class RemovalWorkload {
                 caller.runLater(Draws.drawMillis(random, 5, 1_000), remover::cancelRemoval);
             }
         }
-        caller.runLater(Draws.drawMillis(random, 20, 3_000), this::startRemovals);
+        caller.runLater(Draws.drawMillis(random, 20, 3_000), this::startNextRemoval);
     }
 
     void stopRemovals() {
@@ -107,6 +125,10 @@ final class RemovalWorkload {
     }
 
     private Selection drawSelection() {
+        if (hasShortPeriods && drawChance(random, 0.4)) {
+            return Selection.selectLastSeenBefore(cluster.getScheduler().getNanoTime()
+                    - Draws.drawMillis(random, 1, 5_000).toNanos());
+        }
         List<BulkLoader> loads = operations.listDoneLoads();
         if (!loads.isEmpty() && drawChance(random, 0.25)) {
             return Selection.selectLoad(drawElement(random, loads));

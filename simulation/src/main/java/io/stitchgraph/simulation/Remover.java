@@ -10,16 +10,31 @@ import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.simulation.History.TextEdge;
+import io.stitchgraph.testkit.SimulatedServer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The client of one removal. It runs in the background and records the removal in the history. */
 final class Remover {
-    /** What to remove, for the cluster and for the oracle. */
-    record Selection(RemovalRequest.Selector selector, Removal.Selector expected) {
+    /** What to remove, for the cluster and for the oracle. The latter may depend on the counts of the result. */
+    record Selection(RemovalRequest.Selector selector, Function<Map<String, Long>, Removal.Selector> createExpected) {
+        Selection(RemovalRequest.Selector selector, Removal.Selector expected) {
+            this(selector, _ -> expected);
+        }
+
+        /** lastSeenNanos is a time of the scheduler. */
+        static Selection selectLastSeenBefore(long lastSeenNanos) {
+            return new Selection(
+                    new RemovalRequest.LastSeenBefore(SimulatedServer.toEpochMillis(lastSeenNanos)),
+                    counts -> new Removal.Expiry(
+                            requireNonNull(counts.get(RemovalRequest.LAST_SEEN_BEFORE_VERSION)), lastSeenNanos));
+        }
+
         static Selection selectEdges(List<TextEdge> edges) {
             return new Selection(
                     new RemovalRequest.Edges(
@@ -137,8 +152,9 @@ final class Remover {
         }
         OperationResult result = requireNonNull(status.record().result());
         long edgeCount = requireNonNull(result.counts().get(RemovalRequest.REMOVED_EDGE_COUNT));
+        Removal.Selector expected = selection.createExpected().apply(result.counts());
         if (request.isDryRun()) {
-            client.addAnswer(() -> new History.DryRunAnswer(name, result.version(), selection.expected(), edgeCount));
+            client.addAnswer(() -> new History.DryRunAnswer(name, result.version(), expected, edgeCount));
             return;
         }
         VersionTracker versions = client.getVersions();
@@ -150,8 +166,7 @@ final class Remover {
                 versions.getAcknowledgedVersion(startNanos),
                 versions.getObservedVersion(startNanos),
                 result.version());
-        var removal =
-                new Removal(selection.expected(), request.removesIsolatedNodes(), outcome, acceptedNanos, edgeCount);
+        var removal = new Removal(expected, request.removesIsolatedNodes(), outcome, acceptedNanos, edgeCount);
         client.addOperation(history -> history.removals().add(removal));
     }
 }

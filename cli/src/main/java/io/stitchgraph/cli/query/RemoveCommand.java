@@ -12,6 +12,7 @@ import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,13 +33,14 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "remove",
         synopsisSubcommandLabel = "WHAT",
-        description = "Remove edges, nodes, a bulk load or a range of versions. It needs the admin token.",
+        description = "Remove edges, nodes, a bulk load, a range of versions or old edges. It needs the admin token.",
         footer = "%nEach shows what it would remove, and asks before it does. Earlier versions read as before.",
         subcommands = {
             RemoveCommand.Edges.class,
             RemoveCommand.Nodes.class,
             RemoveCommand.Load.class,
-            RemoveCommand.Versions.class
+            RemoveCommand.Versions.class,
+            RemoveCommand.Unseen.class
         })
 public final class RemoveCommand {
     private RemoveCommand() {}
@@ -204,6 +206,31 @@ public final class RemoveCommand {
                             fromVersion.resolveFirstVersion(client), toVersion.resolveVersion(client))),
                     _ -> List.of(
                             "a range matches the new edges of every writer, also those that were written again later"));
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "unseen",
+            sortOptions = false,
+            description = "Remove the edges that no write has named since a time.")
+    static final class Unseen implements Callable<Integer> {
+        @Mixin
+        private RemovalRunner runner;
+
+        @Option(
+                names = "--last-seen-before",
+                required = true,
+                paramLabel = "TIME",
+                converter = VersionArgument.TimeConverter.class,
+                description = "A date, or a time such as 2027-01-08T12:00:00Z.")
+        private Instant time;
+
+        @Override
+        public Integer call() throws IOException {
+            runner.runRemovals(
+                    List.of(Removal.ofLastSeenBefore(time)),
+                    _ -> List.of("edges that were last seen in the week before " + time + " may stay"));
             return 0;
         }
     }

@@ -102,6 +102,34 @@ class HistoryClusterIT extends RestoreTestBase {
         }
     }
 
+    @Test
+    void expiresEdgesOnRequestAndRoutinely() throws Exception {
+        assertThat(runSuccessfully(cluster, "settings", "--set", "expiryPeriodDays=0.00001")
+                        .output())
+                .contains("edgeLifetimeDays=default", "expiryPeriodDays=0.00001");
+        assertThat(runCommand(cluster, "settings", "--set", "edgeLifetimeDays=0")
+                        .error())
+                .contains("edgeLifetimeDays must be null or a number");
+        var renewed = new Edge("account:1", "card:1");
+        client.writeEdges(List.of(renewed, new Edge("account:2", "card:1")));
+        Thread.sleep(3000);
+        String time = Instant.now().toString();
+        client.writeEdges(List.of(renewed));
+
+        assertThat(runCommand(cluster, "remove", "unseen", "--last-seen-before", "2999-01-01", "--yes")
+                        .error())
+                .contains("in the future");
+        assertThat(runSuccessfully(cluster, "remove", "unseen", "--last-seen-before", time, "--isolated-nodes", "--yes")
+                        .output())
+                .startsWith("removed 1 edge and 1 node");
+        assertThat(readEdges()).containsExactly(renewed);
+
+        runSuccessfully(cluster, "settings", "--set", "edgeLifetimeDays=0.00003", "--unset", "expiryPeriodDays");
+        while (client.readComponent("card:1", ReadMode.FRESH).component().exists()) {
+            Thread.sleep(100);
+        }
+    }
+
     /** Returns a time that is further from every write than the rounding of version times. */
     private static Instant waitForDistinctTime() throws InterruptedException {
         Thread.sleep(150);

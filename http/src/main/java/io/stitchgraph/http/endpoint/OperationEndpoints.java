@@ -8,11 +8,14 @@ import io.stitchgraph.http.request.LoadRequests;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.RemovalRequests;
 import io.stitchgraph.http.request.Route;
+import io.stitchgraph.http.request.SettingRequests;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.Setting;
+import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
@@ -22,11 +25,13 @@ import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -122,6 +127,36 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                             status,
                             isDryRun ? Math.min(MAX_DRY_RUN_WAIT_MILLIS, query.getTimeoutMillis() / 2) : 0));
         });
+    }
+
+    void readSettings(Query query, Exchange exchange) {
+        sendSettingChanges(query, exchange, Map.of());
+    }
+
+    void changeSettings(Query query, Exchange exchange) {
+        exchange.parseBody(SettingRequests::parseChanges, changes -> {
+            changes.forEach((setting, days) ->
+                    exchange.addAuditField(setting.getFieldName(), days.isPresent() ? days.getAsDouble() : "null"));
+            sendSettingChanges(query, exchange, changes);
+        });
+    }
+
+    private void sendSettingChanges(Query query, Exchange exchange, Map<Setting, OptionalDouble> changes) {
+        exchange.<Settings>callService(
+                callback -> service.changeSettings(changes, query.getTimeoutMillis(), callback),
+                settings -> exchange.respondWithFields(1, json -> {
+                    for (Setting setting : Setting.values()) {
+                        Double days = settings.days().get(setting);
+                        json.writeFieldName(setting.getFieldName());
+                        if (days == null) {
+                            json.writeNull();
+                        } else {
+                            json.writeNumber(BigDecimal.valueOf(days)
+                                    .stripTrailingZeros()
+                                    .toPlainString());
+                        }
+                    }
+                }));
     }
 
     /** Responds once the operation has ended, or once the request is maxWaitMillis old. */

@@ -42,6 +42,8 @@ public record Router(
             case START_LOAD -> operations.startLoad(query, exchange);
             case LOAD_EDGES -> operations.stageEdges(query, exchange);
             case FINISH_LOAD_PART -> operations.finishPart(query, exchange);
+            case SETTINGS -> operations.readSettings(query, exchange);
+            case CHANGE_SETTINGS -> operations.changeSettings(query, exchange);
             case REMOVALS -> operations.startRemoval(query, exchange);
             case UNBLOCKS -> operations.unblockNodes(query, exchange);
             case START_AUDIT -> operations.startAudit(query, exchange);

@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,6 +182,16 @@ public final class JsonReader {
                         && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER
                 ? parser.getLongValue()
                 : -1;
+    }
+
+    OptionalDouble readNullableNumber(double min, double max) throws IOException {
+        if (parser.hasToken(JsonToken.VALUE_NULL)) {
+            return OptionalDouble.empty();
+        }
+        if (!parser.currentToken().isNumeric() || parser.getDoubleValue() < min || parser.getDoubleValue() > max) {
+            throw createRefusal(String.format(Locale.ROOT, "must be null or a number from %f to %.0f", min, max));
+        }
+        return OptionalDouble.of(parser.getDoubleValue());
     }
 
     public int readNonNegativeInt() throws IOException {

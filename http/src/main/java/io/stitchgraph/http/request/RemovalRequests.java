@@ -33,6 +33,7 @@ public final class RemovalRequests {
         String loadId = null;
         Long fromVersion = null;
         Long toVersion = null;
+        Long lastSeenMillis = null;
         Boolean blocks = null;
         Boolean removesIsolatedNodes = null;
         Boolean isDryRun = null;
@@ -53,8 +54,7 @@ public final class RemovalRequests {
                 case "dryRun" -> isDryRun = reader.requireFirst(isDryRun).readBoolean();
                 case "requestId" -> requestId = LoadRequests.readName(reader.requireFirst(requestId));
                 case "lastSeenBefore" ->
-                    throw reader.createRefusal(
-                            "is not supported by this release; remove a range with fromVersion and toVersion");
+                    lastSeenMillis = Times.parseTime(field, LoadRequests.readName(reader.requireFirst(lastSeenMillis)));
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
@@ -72,9 +72,12 @@ public final class RemovalRequests {
             selectors.add(createRange(
                     reader.requireField("fromVersion", fromVersion), reader.requireField("toVersion", toVersion)));
         }
+        if (lastSeenMillis != null) {
+            selectors.add(new RemovalRequest.LastSeenBefore(lastSeenMillis));
+        }
         if (selectors.size() != 1) {
             throw ApiException.createInvalidArgument(
-                    "body must have exactly one of edges, nodes, loadOperationId, and fromVersion with toVersion");
+                    "body must have exactly one of edges, nodes, loadOperationId, lastSeenBefore, and fromVersion with toVersion");
         }
         if (Boolean.TRUE.equals(blocks) && keys == null) {
             throw ApiException.createInvalidArgument("block needs nodes");

@@ -51,6 +51,8 @@ public enum Route {
     END_RESTORE("DELETE", "/v1/admin/restore", Role.ADMIN),
     ADD_SERVER("POST", "/v1/admin/servers", Role.ADMIN),
     REMOVE_SERVER("DELETE", "/v1/admin/servers/", Role.ADMIN),
+    SETTINGS("GET", "/v1/settings", Role.READ),
+    CHANGE_SETTINGS("POST", "/v1/admin/settings", Role.ADMIN),
     ACCESS_SETTINGS("GET", "/v1/admin/access-settings", Role.ADMIN),
     FINALIZE_UPGRADE("POST", "/v1/admin/finalize-upgrade", Role.ADMIN),
     BOOTSTRAP("POST", "/v1/admin/bootstrap", Role.ADMIN),

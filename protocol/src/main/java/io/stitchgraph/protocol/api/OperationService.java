@@ -9,7 +9,9 @@ import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.PartEnd;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 
 /**
  * The operations that a server offers its clients, under the rules of the GraphService. Every call may be repeated. An
@@ -36,6 +38,9 @@ public interface OperationService {
 
     /** Starts a removal, or returns the one that has requestId. The result means that it is durable. */
     void startRemoval(String requestId, RemovalRequest request, long timeoutMillis, Callback<OperationStatus> callback);
+
+    /** Commits changes, in which an empty value unsets its setting. The result is the current settings, so no changes make a fresh read. */
+    void changeSettings(Map<Setting, OptionalDouble> changes, long timeoutMillis, Callback<Settings> callback);
 
     /** Ends the blocks of keys, or returns the unblock that has requestId. The result is done. */
     void unblockNodes(String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback);

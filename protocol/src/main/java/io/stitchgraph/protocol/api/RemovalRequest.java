@@ -18,6 +18,9 @@ public record RemovalRequest(Selector selector, boolean removesIsolatedNodes, bo
     /** A count that includes the isolated nodes. A dry run lacks it, and so does a removal that has shared its version. */
     public static final String REMOVED_NODE_COUNT = "removedNodeCount";
 
+    /** A count of the result of a {@link LastSeenBefore}: the version from which on a write has kept its edges. */
+    public static final String LAST_SEEN_BEFORE_VERSION = "lastSeenBeforeVersion";
+
     /** Selects the edges to remove. */
     public sealed interface Selector {}
 
@@ -31,4 +34,7 @@ public record RemovalRequest(Selector selector, boolean removesIsolatedNodes, bo
 
     /** Selects the edges whose first version is in this inclusive range. */
     public record Versions(long fromVersion, long toVersion) implements Selector {}
+
+    /** Selects the edges that no write has named since epochMillis, which is rounded down to the start of a period. */
+    public record LastSeenBefore(long epochMillis) implements Selector {}
 }

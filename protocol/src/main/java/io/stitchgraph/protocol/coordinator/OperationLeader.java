@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.coordinator;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -77,6 +78,7 @@ public final class OperationLeader {
     private final ServerContext context;
     private final Supplier<OperationTable> table;
     private final Supplier<RemovalTable> removals;
+    private final Supplier<Settings> settings;
     private final Consumer<OperationChange> log;
     private final ArrayDeque<Pending> pendingChanges = new ArrayDeque<>();
     private final Map<Long, Activity> activities = new HashMap<>();
@@ -84,12 +86,14 @@ public final class OperationLeader {
     private long clockNanos;
     private long activeNanos;
 
-    /** table and removals return the applied state, and log appends a change after the earlier ones. */
+    /** table, removals and settings return the applied state, and log appends a change after the earlier ones. */
     public OperationLeader(
             ServerContext context,
             Supplier<OperationTable> table,
             Supplier<RemovalTable> removals,
+            Supplier<Settings> settings,
             Consumer<OperationChange> log) {
+        this.settings = settings;
         this.removals = removals;
         this.context = context;
         this.table = table;
@@ -151,6 +155,13 @@ public final class OperationLeader {
         boolean isNew = table.get().revision() != seenRevision;
         seenRevision = table.get().revision();
         return isNew;
+    }
+
+    /** Logs the start of a routine operation, unless another change of this leader's own is pending. The caller repeats it until the table has the operation. */
+    public void startOwnOperation(OperationChange start) {
+        if (pendingChanges.stream().allMatch(pending -> pending.caller() != null)) {
+            logChange(null, start, start);
+        }
     }
 
     /** Called about twice a second, and after each change of the table. */
@@ -243,6 +254,12 @@ public final class OperationLeader {
 
     /** The answer is a list with the status of each operation that request concerns. */
     private void answerCall(Caller caller, OperationRequest request) {
+        if (request instanceof OperationChange.ReplaceSettings) {
+            var writer = new ByteWriter();
+            settings.get().encode(writer);
+            caller.sendResult(0, Bytes.wrap(writer));
+            return;
+        }
         OperationTable current = table.get();
         OperationRecord record = switch (request) {
             case OperationChange.Start start -> current.findByName(start.definition());

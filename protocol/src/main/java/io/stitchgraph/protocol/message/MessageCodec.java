@@ -91,6 +91,8 @@ public final class MessageCodec {
             new Type<>(200, StageRequest.AppendReverseEntries.class, StageRequest.AppendReverseEntries::decode),
             new Type<>(201, StageRequest.AppendBackfill.class, StageRequest.AppendBackfill::decode),
             new Type<>(202, RootCommand.RecordTimes.class, RootCommand.RecordTimes::decode),
+            new Type<>(205, RootCommand.StartPeriod.class, _ -> new RootCommand.StartPeriod()),
+            new Type<>(206, TimeRequest.FindPeriod.class, TimeRequest.FindPeriod::decode),
             new Type<>(203, TimeRequest.FindVersion.class, TimeRequest.FindVersion::decode),
             new Type<>(204, TimeRequest.FindTimes.class, TimeRequest.FindTimes::decode),
             new Type<>(102, StageRequest.AppendChunks.class, StageRequest.AppendChunks::decode),

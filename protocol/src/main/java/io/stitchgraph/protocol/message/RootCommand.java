@@ -19,6 +19,13 @@ public sealed interface RootCommand extends Message {
         return true;
     }
 
+    /** Returns true if its entry must have no other command but {@link RecordTimes}. A recovery assumes that an entry makes one version at most. */
+    default boolean needsOwnEntry() {
+        return this instanceof ChangeStage
+                || this instanceof StartPeriod
+                || this instanceof ChangeOperation(OperationChange.ChangeBlocks _);
+    }
+
     /**
      * The graph changes of a shard's committed entries in (fromIndex, toIndex].
      *
@@ -222,6 +229,12 @@ public sealed interface RootCommand extends Message {
         }
     }
 
+    /** Makes a version without any change, at which a period of expiry starts. */
+    record StartPeriod() implements MetadataCommand {
+        @Override
+        public void encode(ByteWriter writer) {}
+    }
+
     /** Begins the first epoch of component ids, with a random tag. It has no effect if there is one already. */
     record StartIdEpochs(long tag) implements MetadataCommand {
         static StartIdEpochs decode(ByteReader reader) {
@@ -277,7 +290,7 @@ public sealed interface RootCommand extends Message {
         }
     }
 
-    /** A step of a label stage, which may make a version. Its entry has no other command but {@link RecordTimes}. */
+    /** A step of a label stage, which may make a version. */
     record ChangeStage(StageRequest.ForRoot step) implements RootCommand {
         static ChangeStage decode(ByteReader reader) {
             return new ChangeStage(MessageCodec.decode(reader, StageRequest.ForRoot.class));

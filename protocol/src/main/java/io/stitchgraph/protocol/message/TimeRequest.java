@@ -37,4 +37,16 @@ public sealed interface TimeRequest extends GroupRequest {
             writer.writeList(versions, (version, output) -> output.writeVarint(version));
         }
     }
+
+    /** Asks for the start of the last period before which every version is older than epochMillis. */
+    record FindPeriod(long minVersion, long epochMillis) implements TimeRequest {
+        static FindPeriod decode(ByteReader reader) {
+            return new FindPeriod(reader.readVarint(), reader.readLong());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(minVersion).writeLong(epochMillis);
+        }
+    }
 }

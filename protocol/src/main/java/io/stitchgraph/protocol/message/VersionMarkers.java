@@ -11,16 +11,41 @@ import java.util.List;
  * @param periodVersions the starts of periods up to version, ascending. A period whose edges have all been handed over
  *     may be missing.
  */
-public record VersionMarkers(long version, long lastRemovalVersion, List<Long> periodVersions) {
+public record VersionMarkers(
+        long version, long lastRemovalVersion, List<Long> periodVersions, boolean hasUnfinishedExpiry) {
     public static final VersionMarkers NONE = new VersionMarkers(0, 0, List.of());
 
+    public VersionMarkers(long version, long lastRemovalVersion, List<Long> periodVersions) {
+        this(version, lastRemovalVersion, periodVersions, false);
+    }
+
+    /** Keeps the period that contains firstVersion, and the later ones. */
+    public VersionMarkers dropPeriodsBefore(long firstVersion) {
+        int index = periodVersions.size() - 1;
+        while (index > 0 && periodVersions.get(index) > firstVersion) {
+            index--;
+        }
+        return index <= 0
+                ? this
+                : new VersionMarkers(
+                        version,
+                        lastRemovalVersion,
+                        List.copyOf(periodVersions.subList(index, periodVersions.size())),
+                        hasUnfinishedExpiry);
+    }
+
     static VersionMarkers decode(ByteReader reader) {
-        return new VersionMarkers(reader.readVarint(), reader.readVarint(), reader.readList(ByteReader::readVarint));
+        return new VersionMarkers(
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readList(ByteReader::readVarint),
+                reader.readBoolean());
     }
 
     void encode(ByteWriter writer) {
         writer.writeVarint(version)
                 .writeVarint(lastRemovalVersion)
-                .writeList(periodVersions, (periodVersion, output) -> output.writeVarint(periodVersion));
+                .writeList(periodVersions, (periodVersion, output) -> output.writeVarint(periodVersion))
+                .writeBoolean(hasUnfinishedExpiry);
     }
 }

@@ -2,11 +2,20 @@ package io.stitchgraph.protocol.operation;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.block.BlockChange;
 import org.jspecify.annotations.Nullable;
 
 /** A request that the root logs and applies to its {@link OperationTable}. A repeat changes nothing. */
 public sealed interface OperationChange extends OperationRequest {
+    /** Replaces the settings if these are their next revision, so a late copy undoes nothing. The answer has the settings after it. */
+    record ReplaceSettings(Settings settings) implements OperationChange {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            settings.encode(writer);
+        }
+    }
+
     /**
      * Adds an operation unless one has its name, and adds part to a load unless it has that part.
      *

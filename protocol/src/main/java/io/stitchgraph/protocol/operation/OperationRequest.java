@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.operation;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.api.Settings;
 import java.util.List;
 import java.util.function.Function;
 
@@ -127,7 +128,10 @@ public sealed interface OperationRequest
                 new Type(ReadBlocks.class, in -> new ReadBlocks(in.readVarint32(), in.readVarint())),
                 new Type(OperationChange.StartRemoval.class, OperationChange.StartRemoval::decode),
                 new Type(ReadRemovals.class, in -> new ReadRemovals(in.readVarint())),
-                new Type(CheckRuleCapacity.class, in -> new CheckRuleCapacity(in.readVarint(), in.readVarint32())));
+                new Type(CheckRuleCapacity.class, in -> new CheckRuleCapacity(in.readVarint(), in.readVarint32())),
+                new Type(
+                        OperationChange.ReplaceSettings.class,
+                        in -> new OperationChange.ReplaceSettings(Settings.decode(in))));
 
         private Codec() {}
 

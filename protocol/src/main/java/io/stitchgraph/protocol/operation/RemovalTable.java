@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.operation;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.storage.edge.RemovalRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -56,6 +57,15 @@ public record RemovalTable(long lastVersion, List<Pending> pending, List<Operati
 
     public RemovalTable withLastVersion(long version) {
         return new RemovalTable(version, pending, ended);
+    }
+
+    public boolean hasUnfinishedExpiry() {
+        for (Pending removal : pending) {
+            if (RemovalRule.isExpiry(removal.encodedDefinition())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean hasCapacity(byte[] encodedDefinition) {

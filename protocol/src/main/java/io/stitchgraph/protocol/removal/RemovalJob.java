@@ -42,8 +42,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -220,8 +220,8 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
         if (members.getFirst().definition().isDryRun()) {
             planner.countEdges(
                     version,
-                    edgeCounts -> listener.complete(new OperationResult(
-                            version, Map.of(RemovalRequest.REMOVED_EDGE_COUNT, edgeCounts[0]), List.of())));
+                    edgeCounts ->
+                            listener.complete(new OperationResult(version, createCounts(edgeCounts[0]), List.of())));
         } else {
             planner.planRemoval(
                     version,
@@ -340,24 +340,30 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
         }
     }
 
+    /** An expiry shares no switch, so it is the only member. */
+    private Map<String, Long> createCounts(long edgeCount) {
+        Map<String, Long> counts = new TreeMap<>(Map.of(RemovalRequest.REMOVED_EDGE_COUNT, edgeCount));
+        if (members.getFirst().definition().rule() instanceof RemovalRule.Expiry(long periodVersion)) {
+            counts.put(RemovalRequest.LAST_SEEN_BEFORE_VERSION, periodVersion);
+        }
+        return counts;
+    }
+
     private StageRequest.SwitchRemoval createSwitch(long version, RemovalPlanner.Round round) {
-        IntFunction<Map<String, Long>> createCounts = index -> members.size() > 1
-                ? Map.of(RemovalRequest.REMOVED_EDGE_COUNT, round.edgeCounts()[index])
-                : Map.of(
-                        RemovalRequest.REMOVED_EDGE_COUNT,
-                        round.edgeCounts()[index],
-                        RemovalRequest.REMOVED_NODE_COUNT,
-                        -round.changes().nodeCountChange());
+        Map<String, Long> ownCounts = createCounts(round.edgeCounts()[0]);
+        if (members.size() == 1) {
+            ownCounts.put(RemovalRequest.REMOVED_NODE_COUNT, -round.changes().nodeCountChange());
+        }
         return new StageRequest.SwitchRemoval(
                 new StageRequest.Switch(
                         requireNonNull(reservation).stageId(),
                         version,
                         round.chunkCounts(),
                         round.changes(),
-                        createCounts.apply(0)),
+                        ownCounts),
                 IntStream.range(1, members.size())
                         .mapToObj(index -> new StageRequest.SwitchRemoval.SharingResult(
-                                members.get(index).operationId(), createCounts.apply(index)))
+                                members.get(index).operationId(), createCounts(round.edgeCounts()[index])))
                         .toList(),
                 blocks,
                 round.inlineChunks());

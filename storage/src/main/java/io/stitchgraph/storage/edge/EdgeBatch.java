@@ -20,10 +20,12 @@ import java.util.function.IntFunction;
  * A record is a <em>forward entry</em>, for the shard of the edge's source, or a <em>reverse entry</em>, for that of its
  * target. Groups may have any order and may repeat entries, and two batches concatenate to a batch. Before its first
  * group of a version, a batch must mark the last removal and the last period start up to that version, if there are any.
+ * While an expiry is unfinished, it must also mark that with the start of the current period.
  */
 public final class EdgeBatch {
     private static final int REMOVAL_MARKER = 0;
     private static final int PERIOD_MARKER = 1;
+    private static final int EXPIRY_MARKER = 2;
 
     private EdgeBatch() {}
 
@@ -34,6 +36,8 @@ public final class EdgeBatch {
         default void markRemoval(long version) {}
 
         default void markPeriod(long version) {}
+
+        default void markExpiry(long periodVersion) {}
     }
 
     /** Builds one batch. */
@@ -67,6 +71,11 @@ public final class EdgeBatch {
         @Override
         public void markPeriod(long version) {
             writeMarker(version, PERIOD_MARKER);
+        }
+
+        @Override
+        public void markExpiry(long periodVersion) {
+            writeMarker(periodVersion, EXPIRY_MARKER);
         }
 
         /** Returns the size of the batch, without the header of its last group. */
@@ -159,10 +168,12 @@ public final class EdgeBatch {
             int groupLength = reader.readLength();
             if (groupLength > 0) {
                 visitor.addEdges(version, array, reader.skipBytes(groupLength), groupLength);
-            } else if (reader.readVarintBelow(PERIOD_MARKER + 1) == REMOVAL_MARKER) {
-                visitor.markRemoval(version);
             } else {
-                visitor.markPeriod(version);
+                switch (reader.readVarintBelow(EXPIRY_MARKER + 1)) {
+                    case REMOVAL_MARKER -> visitor.markRemoval(version);
+                    case PERIOD_MARKER -> visitor.markPeriod(version);
+                    default -> visitor.markExpiry(version);
+                }
             }
         }
     }

@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  * A version is redundant if an earlier write keeps the edge present at least until
  *
  * <ul>
- *   <li>that version, in the same period, or
- *   <li>a later write.
+ *   <li>that version, if it is a write in the same period, or
+ *   <li>a later write that is {@linkplain VersionMarks#isSettled settled}.
  * </ul>
  *
+ * A load brings no marks, so the store may not know its period.
  * So any subset of the runs can be merged, and a removal costs space only for the edges that it may match.
  */
 record EdgeHistory(VersionMarks marks, RemovalIndex removals) {
@@ -115,7 +116,7 @@ record EdgeHistory(VersionMarks marks, RemovalIndex removals) {
     }
 
     /**
-     * Drops the redundant versions of entry. A write that only renews the edge for an expiry becomes the start of its
+     * Drops the redundant versions of entry. A settled write that only renews the edge for an expiry becomes the start of its
      * period, which a block stores once for all of its entries.
      */
     void compactVersions(EdgeView entry) {
@@ -127,11 +128,16 @@ record EdgeHistory(VersionMarks marks, RemovalIndex removals) {
             if (lastWrite != ABSENT && staysPresent(entry, lastWrite, version)) {
                 long periodVersion = marks.findPeriodVersion(version);
                 long nextWrite = findNextWrite(entry, index + 1);
-                if (periodVersion <= lastWrite || (nextWrite != ABSENT && staysPresent(entry, lastWrite, nextWrite))) {
+                if ((isWrite && periodVersion <= lastWrite)
+                        || (nextWrite != ABSENT
+                                && marks.isSettled(nextWrite)
+                                && staysPresent(entry, lastWrite, nextWrite))) {
                     continue;
                 }
                 // The order must stay ascending after a load in the same period.
-                if (isWrite && (keptCount == 0 || entry.laterVersions[keptCount - 1] < periodVersion)) {
+                if (isWrite
+                        && marks.isSettled(version)
+                        && (keptCount == 0 || entry.laterVersions[keptCount - 1] < periodVersion)) {
                     version = periodVersion;
                 }
             }

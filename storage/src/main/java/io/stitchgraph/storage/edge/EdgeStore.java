@@ -588,6 +588,11 @@ public final class EdgeStore implements AutoCloseable {
             public void markPeriod(long version) {
                 content.updateMarks(marks -> marks.withPeriod(version));
             }
+
+            @Override
+            public void markExpiry(long periodVersion) {
+                content.updateMarks(marks -> marks.withExpiry(periodVersion));
+            }
         });
     }
 

@@ -31,6 +31,11 @@ public sealed interface RemovalRule {
      */
     record LoadExclusion(List<byte[]> keys) implements RemovalRule {}
 
+    /** Tells the kind of the rule at the start of bytes without decoding it. */
+    static boolean isExpiry(byte[] bytes) {
+        return bytes[0] == 4;
+    }
+
     static RemovalRule decode(ByteReader reader) {
         return switch (reader.readVarintBelow(6)) {
             case 0 -> new Edges(reader.readList(Edge::decode));

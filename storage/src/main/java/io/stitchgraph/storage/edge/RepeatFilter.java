@@ -140,5 +140,10 @@ final class RepeatFilter {
         public void markPeriod(long version) {
             output.markPeriod(version);
         }
+
+        @Override
+        public void markExpiry(long periodVersion) {
+            output.markExpiry(periodVersion);
+        }
     }
 }

@@ -13,12 +13,14 @@ import java.util.stream.LongStream;
  * @param lastRemovalVersion the highest version of a removal, whose rules the store may not have yet, or 0
  * @param periodVersions the first versions of periods. The start of a period in which the store has no entry may be missing.
  * @param loadVersions the versions of bulk loads, which hold no other write
+ * @param expiryPeriodVersion the start of the last period during which an expiry has run, or 0
  */
-record VersionMarks(long lastRemovalVersion, long[] periodVersions, long[] loadVersions) {
-    static final VersionMarks EMPTY = new VersionMarks(0, LongArrays.EMPTY_ARRAY, LongArrays.EMPTY_ARRAY);
+record VersionMarks(long lastRemovalVersion, long[] periodVersions, long[] loadVersions, long expiryPeriodVersion) {
+    static final VersionMarks EMPTY = new VersionMarks(0, LongArrays.EMPTY_ARRAY, LongArrays.EMPTY_ARRAY, 0);
 
     static VersionMarks decode(ByteReader reader) {
-        return new VersionMarks(reader.readVarint(), decodeVersions(reader), decodeVersions(reader));
+        return new VersionMarks(
+                reader.readVarint(), decodeVersions(reader), decodeVersions(reader), reader.readVarint());
     }
 
     void encode(ByteWriter writer) {
@@ -27,20 +29,29 @@ record VersionMarks(long lastRemovalVersion, long[] periodVersions, long[] loadV
             writer.writeVarint(versions.length);
             Arrays.stream(versions).forEach(writer::writeVarint);
         }
+        writer.writeVarint(expiryPeriodVersion);
     }
 
     VersionMarks withRemoval(long version) {
-        return version <= lastRemovalVersion ? this : new VersionMarks(version, periodVersions, loadVersions);
+        return version <= lastRemovalVersion
+                ? this
+                : new VersionMarks(version, periodVersions, loadVersions, expiryPeriodVersion);
     }
 
     VersionMarks withPeriod(long version) {
         return findPeriodVersion(version) == version
                 ? this
-                : mergeWith(new VersionMarks(0, new long[] {version}, LongArrays.EMPTY_ARRAY));
+                : mergeWith(new VersionMarks(0, new long[] {version}, LongArrays.EMPTY_ARRAY, 0));
+    }
+
+    VersionMarks withExpiry(long periodVersion) {
+        return periodVersion <= expiryPeriodVersion
+                ? this
+                : new VersionMarks(lastRemovalVersion, periodVersions, loadVersions, periodVersion);
     }
 
     VersionMarks withLoad(long version) {
-        return mergeWith(new VersionMarks(0, LongArrays.EMPTY_ARRAY, new long[] {version}));
+        return mergeWith(new VersionMarks(0, LongArrays.EMPTY_ARRAY, new long[] {version}, 0));
     }
 
     /** A merge rounds versions down to the start of their period, so that start must not pass for a load. */
@@ -48,7 +59,8 @@ record VersionMarks(long lastRemovalVersion, long[] periodVersions, long[] loadV
         var merged = new VersionMarks(
                 Math.max(lastRemovalVersion, other.lastRemovalVersion),
                 mergeVersions(periodVersions, other.periodVersions),
-                mergeVersions(loadVersions, other.loadVersions));
+                mergeVersions(loadVersions, other.loadVersions),
+                Math.max(expiryPeriodVersion, other.expiryPeriodVersion));
         for (long version : merged.periodVersions) {
             if (merged.isLoad(version)) {
                 throw new IllegalStateException("a period starts at version=" + version + ", which is that of a load");
@@ -59,6 +71,13 @@ record VersionMarks(long lastRemovalVersion, long[] periodVersions, long[] loadV
 
     boolean isLoad(long version) {
         return Arrays.binarySearch(loadVersions, version) >= 0;
+    }
+
+    /** Returns false if an expiry may still look for the writes since a version below this one. No period starts while an expiry runs. */
+    boolean isSettled(long version) {
+        return expiryPeriodVersion == 0
+                || version < expiryPeriodVersion
+                || findPeriodVersion(Long.MAX_VALUE) > expiryPeriodVersion;
     }
 
     /** Returns the last start of a period that does not exceed version, or 0. */

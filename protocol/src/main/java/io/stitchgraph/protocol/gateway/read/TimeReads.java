@@ -45,6 +45,16 @@ public final class TimeReads {
         return new Read<>(services, ReadMode.FRESH, body, callback);
     }
 
+    /** Reads the start of the last period before which every version is older than epochMillis. It answers during a restore. */
+    public static Request<Long> createPeriodRead(Services services, long epochMillis, Callback<Long> callback) {
+        Read.Body<Long> body = (read, freshVersion) -> services.dispatcher()
+                .startCall(
+                        Placement.ROOT,
+                        new TimeRequest.FindPeriod(freshVersion, epochMillis),
+                        Call.createFor(read, response -> read.complete(response.value())));
+        return new Read<>(services, ReadMode.FRESH, body, callback).allowDuringRestore();
+    }
+
     /** Reads the time of the version that mode selects. */
     public static Request<VersionTime> createTimeRead(
             Services services, ReadMode mode, Callback<VersionTime> callback) {

@@ -12,6 +12,8 @@ import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RemovalRequest;
+import io.stitchgraph.protocol.api.Setting;
+import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.block.BlockChange;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
@@ -22,6 +24,7 @@ import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.read.ComponentReads;
 import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.gateway.read.TimeReads;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
@@ -38,7 +41,9 @@ import io.stitchgraph.protocol.operation.RemovalTable;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.storage.edge.RemovalRule;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -139,20 +144,63 @@ public final class OperationCalls implements OperationService, RootCaller {
             String requestId, RemovalRequest request, long timeoutMillis, Callback<OperationStatus> callback) {
         LongSupplier remainingMillis = startTimeout(timeoutMillis);
         boolean blocks = request.selector() instanceof RemovalRequest.Nodes nodes && nodes.blocks();
-        Consumer<RemovalRule> start = rule -> startRemoval(
-                requestId,
-                new RemovalDefinition(rule, blocks, request.removesIsolatedNodes(), request.isDryRun()),
-                remainingMillis.getAsLong(),
-                callback);
+        Function<RemovalRule, byte[]> encodeRemoval = rule ->
+                new RemovalDefinition(rule, blocks, request.removesIsolatedNodes(), request.isDryRun()).encodeBytes();
+        Consumer<RemovalRule> start = rule -> {
+            byte[] removal = encodeRemoval.apply(rule);
+            startRemoval(requestId, removal, getPartitioner().hashKey(removal), remainingMillis.getAsLong(), callback);
+        };
         switch (request.selector()) {
             case RemovalRequest.Edges(List<Edge> edges) -> start.accept(new RemovalRule.Edges(edges));
             case RemovalRequest.Nodes nodes -> start.accept(new RemovalRule.Nodes(nodes.keys()));
             case RemovalRequest.Versions(long fromVersion, long toVersion) ->
                 start.accept(new RemovalRule.VersionRange(fromVersion, toVersion));
+            case RemovalRequest.LastSeenBefore(long epochMillis) -> {
+                // A retry may find a later period for the same time.
+                long requestHash =
+                        getPartitioner().hashKey(encodeRemoval.apply(new RemovalRule.Expiry(Math.max(0, epochMillis))));
+                Callback<Long> onPeriod = forwardFailure(
+                        callback,
+                        version -> startRemoval(
+                                requestId,
+                                encodeRemoval.apply(new RemovalRule.Expiry(version)),
+                                requestHash,
+                                remainingMillis.getAsLong(),
+                                callback));
+                admission.startRequest(
+                        TimeReads.createPeriodRead(services, epochMillis, onPeriod), 1, MAX_CALL_COUNT, timeoutMillis);
+            }
             case RemovalRequest.Load(String publicId) ->
                 findLoadVersion(
                         publicId, remainingMillis, callback, version -> start.accept(new RemovalRule.Load(version)));
         }
+    }
+
+    @Override
+    public void changeSettings(Map<Setting, OptionalDouble> changes, long timeoutMillis, Callback<Settings> callback) {
+        // Revision 0 replaces nothing, so the first call is a read.
+        replaceSettings(Settings.NONE, changes, startTimeout(timeoutMillis), callback);
+    }
+
+    /** Repeats the call until its answer has changes. */
+    private void replaceSettings(
+            Settings settings,
+            Map<Setting, OptionalDouble> changes,
+            LongSupplier remainingMillis,
+            Callback<Settings> callback) {
+        startCall(
+                admission,
+                new OperationChange.ReplaceSettings(settings),
+                remainingMillis.getAsLong(),
+                forwardFailure(callback, answer -> {
+                    Settings current = Settings.decode(answer);
+                    Settings next = current.withChanges(changes);
+                    if (next.days().equals(current.days())) {
+                        callback.handleSuccess(current);
+                    } else {
+                        replaceSettings(next, changes, remainingMillis, callback);
+                    }
+                }));
     }
 
     @Override
@@ -298,9 +346,12 @@ public final class OperationCalls implements OperationService, RootCaller {
 
     /** The tag is a hash of the request, so that another request with the same id is not taken for a retry. */
     private void startRemoval(
-            String requestId, RemovalDefinition removal, long timeoutMillis, Callback<OperationStatus> callback) {
-        byte[] encoded = removal.encodeBytes();
-        int tag = (int) (getPartitioner().hashKey(encoded) ^ getPartitioner().hashKey(requestId.getBytes(UTF_8)));
+            String requestId,
+            byte[] encoded,
+            long requestHash,
+            long timeoutMillis,
+            Callback<OperationStatus> callback) {
+        int tag = (int) (requestHash ^ getPartitioner().hashKey(requestId.getBytes(UTF_8)));
         var definition = new OperationRecord.Definition(OperationKind.REMOVAL, requestId, tag, 0, 0);
         startOperation(new OperationChange.StartRemoval(definition, encoded), timeoutMillis, callback, status -> {
             if (status.record().definition().tag() == tag) {

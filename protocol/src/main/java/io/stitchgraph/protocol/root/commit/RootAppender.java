@@ -102,9 +102,7 @@ final class RootAppender {
         entryBuffer.writeByte(RootState.ENTRY_FORMAT_VERSION);
         int commandCount = 0;
         for (RootCommand command : queue) {
-            if (commandCount > 0
-                    && (command instanceof RootCommand.ChangeStage
-                            || queue.getFirst() instanceof RootCommand.ChangeStage)) {
+            if (commandCount > 0 && (command.needsOwnEntry() || queue.getFirst().needsOwnEntry())) {
                 break;
             }
             MessageCodec.encode(command, entryBuffer);

@@ -46,6 +46,7 @@ public final class RootLeader {
     private final RestoreCoordinator restores;
     private final StageCoordinator stages;
     private final OperationLeader operations;
+    private final ExpiryScheduler expiries;
     private final long term;
     private final CoalescingTask maintenance;
 
@@ -69,7 +70,9 @@ public final class RootLeader {
                 context,
                 state::getOperations,
                 state::getRemovals,
+                state::getSettings,
                 change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
+        expiries = new ExpiryScheduler(state, times, this::enqueueCommand, operations);
         maintenance = new CoalescingTask(context, this::runMaintenance);
         queuedCutIndexes = state.getBacklogs().stream()
                 .mapToLong(ShardBacklog::getCutIndex)
@@ -250,6 +253,7 @@ public final class RootLeader {
             Optional.ofNullable(times.createCommand()).ifPresent(this::enqueueCommand);
         }
         operations.superviseOperations();
+        expiries.startDueWork();
         maintenance.runAligned(MAINTENANCE_NANOS);
     }
 }

@@ -102,8 +102,14 @@ final class VersionPublisher {
     }
 
     private ShippingStatus computeShipping() {
-        var markers = new VersionMarkers(state.getVersion(), state.getRemovals().lastVersion(), List.of());
-        return state.getShipping().computeStatus(markers, requestedVersion);
+        return state.getShipping()
+                .computeStatus(
+                        new VersionMarkers(
+                                state.getVersion(),
+                                state.getRemovals().lastVersion(),
+                                state.getPeriodVersions(),
+                                state.getRemovals().hasUnfinishedExpiry()),
+                        requestedVersion);
     }
 
     /** Sends the metadata after each change, and again long before the copies stop covering the current version. */

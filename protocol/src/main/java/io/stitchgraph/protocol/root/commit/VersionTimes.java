@@ -84,6 +84,13 @@ public final class VersionTimes {
                 .epochMillis();
     }
 
+    /** Returns the start of the last period before which every version is older than epochMillis, or 0. Requires what {@link #findTime} does. */
+    long findPeriod(long epochMillis) {
+        List<Long> periodVersions = state.getPeriodVersions();
+        int count = TimeSamples.countWhile(periodVersions, version -> findTime(version - 1) < epochMillis);
+        return count == 0 ? 0 : periodVersions.get(count - 1);
+    }
+
     /** readings has what the clock of each server with a recent report shows now. */
     public void handleClockReadings(long[] readings) {
         VersionTime last = state.getTimes().getSamples().getLast();
@@ -99,7 +106,14 @@ public final class VersionTimes {
         }
         switch (request) {
             case TimeRequest.FindVersion(long _, long epochMillis) ->
-                answerVersion(caller, epochMillis, nowMillis.getAsLong());
+                runIfPast(caller, "time", epochMillis, nowMillis.getAsLong(), () -> answerVersion(caller, epochMillis));
+            case TimeRequest.FindPeriod(long _, long epochMillis) ->
+                runIfPast(
+                        caller,
+                        "lastSeenBefore",
+                        epochMillis,
+                        nowMillis.getAsLong(),
+                        () -> caller.sendResult(findPeriod(epochMillis), Bytes.EMPTY));
             case TimeRequest.FindTimes(List<Long> versions) ->
                 caller.sendResult(
                         0,
@@ -109,18 +123,20 @@ public final class VersionTimes {
     }
 
     /** The result is the list of the version, or an empty list with the first time as the value. */
-    private void answerVersion(Caller caller, long epochMillis, long nowMillis) {
+    private void answerVersion(Caller caller, long epochMillis) {
+        List<VersionTime> found = Stream.ofNullable(findVersion(epochMillis)).toList();
+        caller.sendResult(
+                found.isEmpty() ? findTime(0) : 0, Bytes.wrap(new ByteWriter().writeList(found, VersionTime::encode)));
+    }
+
+    private static void runIfPast(Caller caller, String name, long epochMillis, long nowMillis, Runnable answer) {
         if (epochMillis > nowMillis + MAX_WAIT_MILLIS) {
-            caller.sendInvalid("time=%s is in the future; the cluster's time is %s"
-                    .formatted(Instant.ofEpochMilli(epochMillis), Instant.ofEpochMilli(nowMillis)));
+            caller.sendInvalid("%s=%s is in the future; the cluster's time is %s"
+                    .formatted(name, Instant.ofEpochMilli(epochMillis), Instant.ofEpochMilli(nowMillis)));
         } else if (epochMillis > nowMillis) {
             caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         } else {
-            List<VersionTime> found =
-                    Stream.ofNullable(findVersion(epochMillis)).toList();
-            caller.sendResult(
-                    found.isEmpty() ? findTime(0) : 0,
-                    Bytes.wrap(new ByteWriter().writeList(found, VersionTime::encode)));
+            answer.run();
         }
     }
 

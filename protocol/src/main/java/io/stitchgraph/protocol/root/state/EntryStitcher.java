@@ -174,7 +174,7 @@ final class EntryStitcher {
         }
     }
 
-    /** Advances the version past each gap, each step of a restore and each change of the blocks. */
+    /** Advances the version past each gap, each step of a restore, each start of a period and each change of the blocks. */
     private List<RootCommand.MetadataCommand> resolveMetadataCommands(List<RootCommand> commands) {
         List<RootCommand.MetadataCommand> resolved = new ArrayList<>();
         for (RootCommand command : commands) {
@@ -192,7 +192,7 @@ final class EntryStitcher {
                 }
                 resolved.add(new RootCommand.SkipVersions(gap));
             } else if (command instanceof RootCommand.MetadataCommand other) {
-                version += other instanceof RootCommand.SetRestore ? 1 : 0;
+                version += other instanceof RootCommand.SetRestore || other instanceof RootCommand.StartPeriod ? 1 : 0;
                 if (other instanceof RootCommand.RaiseClusterVersion) {
                     stitcher.enableFlags();
                 }

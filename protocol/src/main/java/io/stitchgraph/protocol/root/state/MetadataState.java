@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
@@ -14,6 +15,7 @@ import io.stitchgraph.protocol.operation.RemovalTable;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The part of the root's replicated state that maintains the {@link ClusterMetadata} and holds the operations. Owned by the event loop. */
 final class MetadataState {
@@ -40,6 +42,8 @@ final class MetadataState {
     private OperationTable operations = OperationTable.EMPTY;
     private BlockList blocks = BlockList.EMPTY;
     private RemovalTable removals = RemovalTable.EMPTY;
+    private Settings settings = Settings.NONE;
+    private List<Long> periodVersions = List.of();
     private int clusterVersion;
     private long upgradeVersion;
     /** Counts from this object's creation. Only the leader uses it, to match its steps with their commits. */
@@ -70,6 +74,8 @@ final class MetadataState {
         state.upgradeVersion = formatVersion == 1 ? 0 : reader.readVarint();
         state.blocks = formatVersion == 1 ? BlockList.EMPTY : BlockList.decode(reader);
         state.removals = formatVersion == 1 ? RemovalTable.EMPTY : RemovalTable.decode(reader);
+        state.settings = formatVersion == 1 ? Settings.NONE : Settings.decode(reader);
+        state.periodVersions = formatVersion == 1 ? List.of() : reader.readList(ByteReader::readVarint);
         return state;
     }
 
@@ -82,6 +88,8 @@ final class MetadataState {
         writer.writeVarint(clusterVersion).writeVarint(upgradeVersion);
         blocks.encode(writer);
         removals.encode(writer);
+        settings.encode(writer);
+        writer.writeList(periodVersions, (version, output) -> output.writeVarint(version));
     }
 
     int getClusterVersion() {
@@ -90,6 +98,18 @@ final class MetadataState {
 
     long getUpgradeVersion() {
         return upgradeVersion;
+    }
+
+    Settings getSettings() {
+        return settings;
+    }
+
+    void replaceSettings(Settings newSettings) {
+        settings = newSettings.revision() == settings.revision() + 1 ? newSettings : settings;
+    }
+
+    List<Long> getPeriodVersions() {
+        return periodVersions;
     }
 
     BlockList getBlocks() {
@@ -159,6 +179,11 @@ final class MetadataState {
                 }
                 clusterVersion = Math.max(clusterVersion, raise.clusterVersion());
             }
+            case RootCommand.StartPeriod _ ->
+                periodVersions = Stream.concat(
+                                periodVersions.stream(),
+                                Stream.of(recentCounts.getLast().version() + 1))
+                        .toList();
             case RootCommand.FenceShard fence -> recoveryState.applyFence(fence);
             case RootCommand.StartIdEpochs start -> {
                 if (metadata.idEpochs().isEmpty()) {

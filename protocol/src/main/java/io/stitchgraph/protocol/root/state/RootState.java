@@ -6,6 +6,7 @@ import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -13,6 +14,7 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
+import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.operation.RemovalTable;
 import io.stitchgraph.protocol.placement.Placement;
@@ -152,6 +154,15 @@ public final class RootState {
         return metadata.getRemovals();
     }
 
+    public Settings getSettings() {
+        return metadata.getSettings();
+    }
+
+    /** Returns the first version of each period of expiry, ascending. The first period starts at 0, which is not listed. */
+    public List<Long> getPeriodVersions() {
+        return metadata.getPeriodVersions();
+    }
+
     public RootStage getStage() {
         return metadata.getStage();
     }
@@ -253,7 +264,12 @@ public final class RootState {
                 case RootCommand.ShippingProgress progress -> shipping.applyProgress(progress);
                 case RootCommand.RecordTimes record -> times.applyCommand(record, previousVersion, version);
                 case RootCommand.SetPlacement change -> placement = change.placement();
-                case RootCommand.ChangeOperation _ -> operationChangeCount++;
+                case RootCommand.ChangeOperation(OperationChange change) -> {
+                    operationChangeCount++;
+                    if (change instanceof OperationChange.ReplaceSettings(Settings settings)) {
+                        metadata.replaceSettings(settings);
+                    }
+                }
                 case RootCommand.MetadataCommand _, RootCommand.ChangeStage _, RootCommand.RequestShipping _ -> {}
             }
         }

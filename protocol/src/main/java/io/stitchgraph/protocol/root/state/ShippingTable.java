@@ -78,7 +78,7 @@ public final class ShippingTable {
                         || !progress.laggingDestinations().equals(origin.laggingDestinations()));
     }
 
-    /** markers are those of the root's version. */
+    /** markers are those of the root's version. The status omits the periods whose edges have all been handed over. */
     public ShippingStatus computeStatus(VersionMarkers markers, long requestedVersion) {
         var minimum = new Limit(markers.version(), 0);
         for (int originId = 0; originId < origins.size(); originId++) {
@@ -88,13 +88,17 @@ public final class ShippingTable {
             }
         }
         long minVersion = minimum.version();
+        long lowestVersion = minVersion;
+        for (DestinationLimit lagging : laggingDestinations) {
+            lowestVersion = Math.min(lowestVersion, lagging.limit().version());
+        }
         return new ShippingStatus(
                 minimum,
                 laggingDestinations.stream()
                         .filter(lagging -> lagging.limit().version() < minVersion)
                         .toList(),
                 requestedVersion,
-                markers);
+                markers.dropPeriodsBefore(lowestVersion));
     }
 
     /** Takes each assignment that has a version. */

@@ -196,7 +196,7 @@ public final class TimeSamples {
     }
 
     /** Returns the length of the prefix of elements for which condition holds, by binary search. */
-    private static <T> int countWhile(List<T> elements, Predicate<T> condition) {
+    public static <T> int countWhile(List<T> elements, Predicate<T> condition) {
         return -1 - Collections.binarySearch(elements, null, (element, _) -> condition.test(element) ? -1 : 1);
     }
 }

@@ -119,6 +119,9 @@ final class ShipmentReceiver {
             batch.markRemoval(markers.lastRemovalVersion());
         }
         markers.periodVersions().forEach(batch::markPeriod);
+        if (markers.hasUnfinishedExpiry() && !markers.periodVersions().isEmpty()) {
+            batch.markExpiry(markers.periodVersions().getLast());
+        }
         if (batch.getLength() == 0) {
             return edges;
         }
