@@ -39,6 +39,9 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [A console for the giant component](investigation-console.md)
 - [Finding hubs without a scan or a counter](hubs.md)
 - [The removal operation](removal-operation.md)
+- [The times of versions](version-times.md)
+- [Expiry](expiry.md)
+- [The reasons of bans](ban-notes.md)
 - [Splits in the label index, and the local planner](splits.md)
 - [Blocks that are exact without a cost for other clusters](blocks.md)
 

@@ -69,12 +69,13 @@ final class Recorder {
     void recordHistory(Workload.Intensity intensity, FaultPhase faultPhase) throws IOException, InterruptedException {
         Probes probes = Probes.discoverKeys(this, client.chooseServerId(random), client.getShardCount());
         waitForService(probes);
+        var operations = new OperationClient(client, generator);
+        var removals = new RemovalClient(client, generator, operations);
+        removals.prepareExpiries(random, history::getTimeMicros);
         for (int count = 0; count < RequestGenerator.INITIAL_GIANT_SIZE; count += PRELOAD_BATCH_SIZE) {
             generator.setPreloadVersion(sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE))
                     .parseVersion());
         }
-        var operations = new OperationClient(client, generator);
-        var removals = new RemovalClient(client, generator, operations);
         try (var workload =
                 new Workload(client, generator, operations, removals, probes, intensity, random.nextLong())) {
             workload.startClients();
@@ -84,7 +85,8 @@ final class Recorder {
             sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
             waitForService(probes);
             operations.runLoad(random, false);
-            for (RemovalClient.Kind kind : List.of(RemovalClient.Kind.BRIDGE, RemovalClient.Kind.BLOCK)) {
+            for (RemovalClient.Kind kind :
+                    List.of(RemovalClient.Kind.BRIDGE, RemovalClient.Kind.BLOCK, RemovalClient.Kind.EXPIRY)) {
                 removals.runOperation(random, kind);
             }
             operations.runAudit(random);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,9 +35,7 @@ final class RemovalClient {
         EXPIRY
     }
 
-    /** An expiry names the time that precedes its first request by this much. */
-    static final Duration EDGE_LIFETIME = Duration.ofSeconds(5);
-
+    private static final int OLD_EDGE_COUNT = 2000;
     private static final Duration EXPIRY_PERIOD = Duration.ofSeconds(1);
     private static final int MAX_VERSION_COUNT = 20;
     private static final Duration PAUSE_FOR_EACH_ROUND = Duration.ofSeconds(40);
@@ -51,6 +50,9 @@ final class RemovalClient {
     private @Nullable Request pendingRequest;
 
     private int operationCount;
+    private List<Edge> oldEdges = List.of();
+    private Instant lastSeenTime = Instant.EPOCH;
+    private long lastSeenMicros;
 
     RemovalClient(RecordingClient client, RequestGenerator generator, OperationClient operations) {
         this.client = client;
@@ -62,6 +64,29 @@ final class RemovalClient {
         return List.copyOf(removalVersions);
     }
 
+    /**
+     * Shortens the periods, and writes the edges that expiries may take: a tree that hangs on keys of the load. It precedes
+     * the preload, so that the giant stays.
+     */
+    synchronized void prepareExpiries(RandomGenerator random, LongSupplier historyMicros) throws InterruptedException {
+        double periodDays =
+                (double) EXPIRY_PERIOD.toMillis() / Duration.ofDays(1).toMillis();
+        oldEdges = IntStream.range(0, OLD_EDGE_COUNT)
+                .mapToObj(index -> new Edge(
+                        "old:" + index,
+                        index % 50 == 0 ? generator.chooseKey(random) : "old:" + random.nextInt(index),
+                        "link"))
+                .toList();
+        writeEdges(random, oldEdges);
+        // A removal ends the cluster's own retries of that write, which could otherwise count as later ones.
+        runOperation(random, Kind.BRIDGE);
+        operations.sendUntilVerdict(
+                random, Request.createPost(Request.SETTINGS, Map.of("expiryPeriodDays", periodDays)));
+        Thread.sleep(EXPIRY_PERIOD.multipliedBy(2));
+        lastSeenTime = Instant.now();
+        lastSeenMicros = historyMicros.getAsLong();
+    }
+
     /** Takes the kinds in turn. Each round waits longer, because the check keeps a copy of the graph for each removal. */
     void runNextOperation(RandomGenerator random) throws InterruptedException {
         int turn = turnCount.getAndIncrement();
@@ -71,13 +96,8 @@ final class RemovalClient {
 
     synchronized void runOperation(RandomGenerator random, Kind kind) throws InterruptedException {
         finishPendingOperation(random);
-        if (operationCount == 0) {
-            double periodDays =
-                    (double) EXPIRY_PERIOD.toMillis() / Duration.ofDays(1).toMillis();
-            operations.sendUntilVerdict(
-                    random, Request.createPost(Request.SETTINGS, Map.of("expiryPeriodDays", periodDays)));
-        }
-        String requestId = "removal-" + ++operationCount;
+        // The check reads the time of an expiry on the history's clock from its requestId.
+        String requestId = "removal-" + ++operationCount + (kind == Kind.EXPIRY ? "-" + lastSeenMicros : "");
         List<String> readKeys = new ArrayList<>();
         Map<String, Object> body = new HashMap<>(createSelector(random, kind, requestId, readKeys));
         if (body.isEmpty()) {
@@ -143,13 +163,12 @@ final class RemovalClient {
                 String loadId = operations.takeDoneLoadId();
                 yield loadId == null ? Map.of() : Map.of("loadOperationId", loadId);
             }
-            case EXPIRY ->
-                // It would also match the edges that the history has no writes for.
-                client.isBesideBench() || generator.getPreloadVersion() > 0
-                        ? Map.of()
-                        : Map.of(
-                                "lastSeenBefore",
-                                Instant.now().minus(EDGE_LIFETIME).toString());
+            case EXPIRY -> {
+                int start = random.nextInt(OLD_EDGE_COUNT - 100);
+                writeEdges(random, oldEdges.subList(start, start + 100));
+                oldEdges.subList(start, start + 100).forEach(edge -> readKeys.add(edge.source()));
+                yield Map.of("lastSeenBefore", lastSeenTime.toString());
+            }
             case VERSIONS -> {
                 // A range would also match the edges of bench, which checks its own answers.
                 long toVersion = generator.getLatestVersion();

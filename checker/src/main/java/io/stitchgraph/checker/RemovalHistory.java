@@ -19,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,8 +102,9 @@ final class RemovalHistory {
                                 body.has("lastSeenBefore")
                                         ? new Removal.Expiry(
                                                 Json.getLong(end.parseResponse(), "lastSeenBeforeVersion"),
-                                                change.firstRequest.startMicros()
-                                                        - TimeUnit.MICROSECONDS.convert(RemovalClient.EDGE_LIFETIME))
+                                                Long.parseLong(body.path("requestId")
+                                                        .asText()
+                                                        .replaceFirst(".*-", "")))
                                         : parseSelector(body),
                                 false,
                                 createOutcome.createOutcome(

@@ -112,7 +112,7 @@ final class RemovalChecker {
                 .filter(entry -> entry.getValue() <= version && selector.namesEdge(entry.getKey(), entry.getValue()))
                 .count();
         findings.addCount("dry runs", 1);
-        if (selector instanceof Removal.Load || selector instanceof Removal.Expiry
+        if ((selector instanceof Removal.Load || selector instanceof Removal.Expiry)
                 ? edgeCount > namedCount
                 : edgeCount != namedCount) {
             findings.addViolation(Rule.REMOVALS, "expected removedEdgeCount=" + namedCount, evidence);
@@ -296,7 +296,7 @@ final class RemovalChecker {
                 return Match.NEVER;
             }
         }
-        findings.addCount("edges whose expiry is " + match, 1);
+        findings.addCount(match == Match.CERTAIN ? "edges that must expire" : "edges that may expire", 1);
         return match;
     }
 

@@ -116,6 +116,35 @@ class RemovalRulesTest {
         assertThat(violations).isEmpty();
     }
 
+    /** The edge is written at version 1, another removal has version 2, a period starts at 4, and the expiry has version 9. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, 100, false, 0",
+        "1, 100, true, 1",
+        "5, 100, true, 0",
+        "5, 100, false, 1",
+        "3, 25, false, 1",
+    })
+    void expiresExactlyTheEdgesWithoutLaterWrite(
+            long lastWriteVersion, long lastSeenTime, boolean isKept, int expectedViolationCount) {
+        var history = new StoredHistory(createExport(1));
+        history.addRemovals(List.of(createRemoval(new Removal.Edges(Set.of()), 2, 0)), createExport(1));
+        history.addRemovals(
+                List.of(createRemoval(new Removal.Expiry(4, lastSeenTime), 9, isKept ? 0 : 1)),
+                isKept ? createExport(1) : new FinalGraph(findings));
+        var oracle = new Oracle(history, findings);
+
+        oracle.checkEdgeWrite(List.of(EDGE), new Outcome(0, 1, 0, 0, 1), "write");
+        if (lastWriteVersion > 1) {
+            oracle.checkEdgeWrite(List.of(EDGE), new Outcome(30, 31, 2, 2, lastWriteVersion), "repeat");
+        }
+        oracle.finishWriteChecks();
+
+        assertThat(violations)
+                .filteredOn(violation -> violation.contains("this edge"))
+                .hasSize(expectedViolationCount);
+    }
+
     private static Removal createRemoval(Removal.Selector selector, long version, long removedEdgeCount) {
         return new Removal(selector, false, new Outcome(10, 20, 0, 0, version), 12, removedEdgeCount);
     }

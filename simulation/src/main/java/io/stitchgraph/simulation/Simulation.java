@@ -137,11 +137,16 @@ final class Simulation {
         FeedConsumer feed = hasExtensions && Draws.drawChance(feedRandom, FEED_PROBABILITY)
                 ? new FeedConsumer(cluster, client, feedRandom, 0)
                 : null;
+        var times = new TimeWorkload(cluster, client, removalRandom.split());
+        if (hasExtensions) {
+            times.startCalls();
+        }
         cluster.getScheduler().runFor(config.duration());
 
         faults.stopFaults();
         operations.stopOperations();
         removals.stopRemovals();
+        times.stopCalls();
         // The cluster must recover under load, and also without any write to prompt it.
         cluster.getScheduler().schedule(Draws.drawMillis(random, 1, 3_000).toNanos(), workload::stopCalls);
         cluster.waitUntil("every placement change is finished", RECOVERY_TIMEOUT, faults::isPlacementSettled);

@@ -1,0 +1,27 @@
+# The times of versions
+
+**Problem.** A dispute asks what the graph was at a date, and retention and expiry delete by age. Versions had no time. The times must add no frame to a check.
+
+## Where a time is logged
+
+| Option | Outcome |
+| --- | --- |
+| An entry of its own every 100 ms | It adds frames, and a last entry on every idle cluster. Not built. |
+| Each entry has its append time | Free, but too early by the commit's duration, which is seconds if the root's disks stall. A fresh read could then lack a version that is later said to have existed. |
+| The commit time, in the next entry | Exact, but lost if the leader dies first. After an outage of all servers the last write would get the time of the restart. |
+| **Both** | The append time stands in only for a commit time that was never logged. About 22 B for each entry. |
+
+A sample is the last version of its 100 ms with that version's own time. Rounding up to the end of the interval would make answers final at once, but a ban's time could then lie in the future, which a query refuses.
+
+## Whose clock
+
+The first design kept the running maximum of the leader's clock. A leader that is an hour behind then gives an hour of versions one time. One that is years ahead freezes the times for years, and with
+`edgeLifetimeDays` it expires the whole graph. So the health reports, which reach the leader twice a second anyway, now carry each server's clock, and the leader follows their median if its own is over 10 s away.
+The tolerance is wide because a delayed report looks like a clock that is behind. Until enough reports have arrived, the leader keeps its readings and converts them later.
+
+If most clocks are wrong, nothing can tell. When they return from more than a day ahead, the future times are set to the present. A clock before the first sample corrects nothing, so a machine that boots in 1970 destroys no times.
+
+## Size
+
+Samples of 100 ms for a day, seconds for 30 days and then hours would be 3.4 million, or 54 MB as pairs of longs, in each of the root's checkpoints. They are now immutable chunks of differences at about 3 B a sample,
+which a checkpoint copies by reference and encodes on its worker. Seconds end after a week, and minutes last for 400 days, because disputes arrive after months and an hour is coarse for them. That is about 2 million samples (computed).
