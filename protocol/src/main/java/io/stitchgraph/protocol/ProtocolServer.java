@@ -57,6 +57,7 @@ import io.stitchgraph.protocol.upgrade.RollingUpgrade;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.host.ReplicationHost;
+import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -294,6 +295,12 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         return shard != null
                 && shard.getReplica().getLeaderId() != Replica.NO_LEADER
                 && shard.getReplica().hasMajorityContact();
+    }
+
+    @Override
+    public @Nullable CachedNeighborhoods findNeighborhoods(int shardId) {
+        ShardReplica shard = findServingShard(shardId);
+        return shard == null ? null : shard.publishNeighborhoods();
     }
 
     private void registerHandlers() {

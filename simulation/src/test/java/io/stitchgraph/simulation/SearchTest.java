@@ -129,6 +129,29 @@ final class SearchTest {
     }
 
     @Test
+    void readsUnchangedNodesOfOwnServerWithoutCall() {
+        int shardId = IntStream.range(0, 4)
+                .filter(id -> script.getReplicaIds(id).contains(0))
+                .findFirst()
+                .orElseThrow();
+        List<String> keys = Stream.of("start", "middle", "banned")
+                .map(type -> script.findKey(type, shardId))
+                .toList();
+        Search search = createSearch(keys.getFirst(), null, 4, 30);
+        writePath("link", keys.toArray(String[]::new));
+        banNode(keys.getLast());
+        assertThat(findNodes(search)).isEqualTo(keys);
+        long readCount = script.getCounter("neighborhood_reads");
+
+        assertThat(findNodes(search)).isEqualTo(keys);
+        assertThat(script.getCounter("neighborhood_reads")).isEqualTo(readCount);
+        assertThat(script.getCounter("neighborhood_cache_hits")).isEqualTo(2);
+
+        writePath("link", keys.getLast(), keys.getFirst());
+        assertThat(findNodes(search)).containsExactly(keys.getFirst(), keys.getLast());
+    }
+
+    @Test
     void readsNoEdgeInComponentWithoutBan() {
         writePath("link", "a", "b", "c");
         banNode("other");

@@ -63,6 +63,7 @@ import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -96,6 +97,10 @@ public final class Gateway implements GraphService {
 
         /** Returns true if this server has a replica of shardId that is in contact with a leader and a majority. */
         boolean acceptsWrites(int shardId);
+
+        /** Returns null unless this server has a replica of shardId that may answer, and has cached neighborhoods. */
+        @Nullable
+        CachedNeighborhoods findNeighborhoods(int shardId);
     }
 
     private final ServerContext context;
@@ -120,7 +125,7 @@ public final class Gateway implements GraphService {
         listings = new Listings(services);
         hubs = new HubFinder(services);
         writes = new Writes(services, administration::acceptsWrites);
-        searches = new Searches(services);
+        searches = new Searches(services, administration::findNeighborhoods);
         stageCalls = new StageCalls(context, services.dispatcher());
         operations = new OperationCalls(services);
         reads = new Admission(context, "reads");

@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.shard.read.ConcurrentLookups;
 import io.stitchgraph.protocol.shard.read.PublishedLabels;
+import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -135,6 +136,12 @@ final class GatewayLoop implements Gateway.Administration {
     }
 
     @Override
+    public @Nullable CachedNeighborhoods findNeighborhoods(int shardId) {
+        CachedNeighborhoods neighborhoods = snapshot.neighborhoodsByShard().get(shardId);
+        return neighborhoods != null && isSnapshotRecent() ? neighborhoods : null;
+    }
+
+    @Override
     public ServerStatus getStatus() {
         throw createRefusal();
     }
@@ -173,17 +180,20 @@ final class GatewayLoop implements Gateway.Administration {
     }
 
     private void forwardMessage(int destinationId, Message message) {
-        CallResponse response = destinationId == context.serverId()
-                        && message instanceof CallRequest request
-                        && context.getNanoTime() - snapshot.takenNanos() < MAX_SNAPSHOT_AGE_NANOS
-                ? localLookups.tryAnswer(request)
-                : null;
+        CallResponse response =
+                destinationId == context.serverId() && message instanceof CallRequest request && isSnapshotRecent()
+                        ? localLookups.tryAnswer(request)
+                        : null;
         if (response == null) {
             addMainTask(() -> mainContext.send(destinationId, message));
         } else {
             context.addCount(Counter.CONCURRENT_LOOKUPS, 1);
             context.messenger().defer(() -> handleMessage(destinationId, response));
         }
+    }
+
+    private boolean isSnapshotRecent() {
+        return context.getNanoTime() - snapshot.takenNanos() < MAX_SNAPSHOT_AGE_NANOS;
     }
 
     private @Nullable PublishedLabels findLabels(int shardId) {

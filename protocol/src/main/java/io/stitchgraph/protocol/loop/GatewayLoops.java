@@ -16,6 +16,8 @@ import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.protocol.shard.read.PublishedLabels;
+import io.stitchgraph.storage.edge.CachedNeighborhoods;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -198,14 +200,19 @@ public final class GatewayLoops {
 
     private ServerSnapshot takeSnapshot() {
         var writableShardIds = new BitSet();
+        var neighborhoodsByShard = new Int2ObjectArrayMap<CachedNeighborhoods>();
         var labelsByShard = new Int2ObjectOpenHashMap<PublishedLabels>(
                 context.view().getLocalShardIds().size());
         for (int shardId : context.view().getLocalShardIds()) {
             writableShardIds.set(shardId, acceptsWrites.test(shardId));
             ShardReplica shard = servingShards.apply(shardId);
             PublishedLabels labels = shard == null ? null : shard.publishLabels();
-            if (labels != null) {
+            if (shard != null && labels != null) {
                 labelsByShard.put(shardId, labels);
+                CachedNeighborhoods neighborhoods = shard.publishNeighborhoods();
+                if (neighborhoods != null) {
+                    neighborhoodsByShard.put(shardId, neighborhoods);
+                }
             }
         }
         return new ServerSnapshot(
@@ -213,6 +220,7 @@ public final class GatewayLoops {
                 context.getNanoTime(),
                 writableShardIds,
                 labelsByShard,
+                neighborhoodsByShard,
                 versions.getLastConfirmation(),
                 versions.isRootUnavailable());
     }

@@ -48,6 +48,7 @@ import io.stitchgraph.protocol.shard.stage.ShardStages;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import io.stitchgraph.storage.edge.EdgeSnapshot;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.RunRepairer;
@@ -295,6 +296,10 @@ public final class ShardReplica implements StateMachine {
 
     public @Nullable PublishedLabels publishLabels() {
         return reader.publishLabels();
+    }
+
+    public @Nullable CachedNeighborhoods publishNeighborhoods() {
+        return scanner.publishNeighborhoods();
     }
 
     public void handleCall(Caller caller, GroupRequest groupRequest) {

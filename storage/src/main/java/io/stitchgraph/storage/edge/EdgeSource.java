@@ -10,6 +10,10 @@ import java.util.List;
  */
 record EdgeSource(
         List<Chunk.View> chunks, List<FileRun> files, EdgeHistory history, long version, Partitioner partitioner) {
+    EdgeSource withVersion(long newVersion) {
+        return new EdgeSource(chunks, files, history, newVersion, partitioner);
+    }
+
     /** Sorts the chunks that are not sorted yet. */
     List<Run> listRuns() {
         List<Run> runs = new ArrayList<>(files);

@@ -342,6 +342,22 @@ public final class EdgeStore implements AutoCloseable {
         urgentQueries.add(query);
     }
 
+    /** Returns the result of {@link #readNeighborhoods} if the cache has all of it, and otherwise null. */
+    public @Nullable ByteWriter findCachedNeighborhoods(ByteReader requests, long version, int maxResultBytes) {
+        NeighborhoodTable table = findNeighborhoodTable();
+        if (table == null) {
+            return null;
+        }
+        var query = new NeighborhoodQuery(requests, version, maxResultBytes, _ -> {});
+        return query.readCachedNodes(table, context.partitioner) ? query.getResults() : null;
+    }
+
+    /** Returns null if no neighborhoods are cached. All edges, loads and removals up to maxVersion must have been added. */
+    public @Nullable CachedNeighborhoods publishNeighborhoods(long maxVersion) {
+        NeighborhoodTable table = findNeighborhoodTable();
+        return table == null ? null : new CachedNeighborhoods(table, maxVersion);
+    }
+
     /**
      * Passes up to limit of the nodes with the most edges whose first version follows afterVersion, or null as for {@link
      * #scanEdges}. The selection is approximate in a large store, and the counts are exact. It runs in the background.
@@ -470,6 +486,10 @@ public final class EdgeStore implements AutoCloseable {
         onCorruption.accept(reason);
     }
 
+    private @Nullable NeighborhoodTable findNeighborhoodTable() {
+        return isReadable() ? content.getNeighborhoodCache().getTable() : null;
+    }
+
     private boolean isReadable() {
         return !isClosed && content.isLoaded() && !scope.isDamaged();
     }
@@ -507,8 +527,7 @@ public final class EdgeStore implements AutoCloseable {
     }
 
     private void submitSteps(Executor worker, List<NeighborhoodQuery> queries) {
-        NeighborhoodCache.Table cache =
-                isReadable() ? content.getNeighborhoodCache().openTable() : null;
+        NeighborhoodTable cache = isReadable() ? content.getNeighborhoodCache().openTable() : null;
         submitRead(
                 worker,
                 () -> createKeySource(0),

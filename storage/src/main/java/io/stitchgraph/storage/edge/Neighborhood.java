@@ -39,6 +39,17 @@ public record Neighborhood(long degree, ByteReader entries, byte[] nextPosition)
         return Positions.encodePosition(bound);
     }
 
+    /** Returns the page of a node with more than maxDegree edges. */
+    public static Neighborhood createForHub(long maxDegree) {
+        return new Neighborhood(maxDegree + 1, new ByteReader(EdgeView.EMPTY), EdgeView.EMPTY);
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeVarint(degree)
+                .writeBytes(entries.getArray(), entries.getPosition(), entries.getRemaining())
+                .writeBytes(nextPosition);
+    }
+
     public static Neighborhood decode(ByteReader reader) {
         return new Neighborhood(reader.readVarint(), reader.readSlice(), reader.readBytes());
     }

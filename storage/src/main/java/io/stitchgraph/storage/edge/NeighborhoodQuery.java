@@ -1,5 +1,7 @@
 package io.stitchgraph.storage.edge;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -7,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +24,6 @@ final class NeighborhoodQuery {
     private final Consumer<@Nullable ByteWriter> callback;
     private int remainingCost;
     private boolean isComplete;
-    private NeighborhoodCache.@Nullable Table cache;
-    private final ByteWriter cacheRecord = new ByteWriter(256);
 
     // The request in progress.
     private final ByteWriter page = new ByteWriter(256);
@@ -47,17 +48,33 @@ final class NeighborhoodQuery {
 
     /** Runs a step of each query on the runs of source, whose version is ignored. Queries of one version share their cursors. */
     static void readSteps(
-            List<NeighborhoodQuery> queries, EdgeSource source, NeighborhoodCache.@Nullable Table cache, int maxCost) {
+            List<NeighborhoodQuery> queries, EdgeSource source, @Nullable NeighborhoodTable cache, int maxCost) {
         Long2ObjectMap<SourceSeeker> seekersByVersion = new Long2ObjectArrayMap<>();
+        LongFunction<SourceSeeker> openSeeker = version ->
+                seekersByVersion.computeIfAbsent(version, _ -> new SourceSeeker(source.withVersion(version)));
         for (NeighborhoodQuery query : queries) {
-            var versionSource = new EdgeSource(
-                    source.chunks(), source.files(), source.history(), query.version, source.partitioner());
-            query.cache = cache;
-            query.isComplete = query.readStep(
-                    versionSource,
-                    seekersByVersion.computeIfAbsent(query.version, _ -> new SourceSeeker(versionSource)),
-                    maxCost);
+            query.isComplete = query.readStep(source.withVersion(query.version), openSeeker, cache, maxCost);
         }
+    }
+
+    /** Answers requests from cache until one needs the runs. Returns true if the query is then complete. */
+    boolean readCachedNodes(@Nullable NeighborhoodTable cache, Partitioner partitioner) {
+        while (position == null && requests.hasRemaining() && results.getLength() < maxResultBytes) {
+            EdgeView start = startRequest(partitioner);
+            Neighborhood cached = cache == null || !isFirstPage
+                    ? null
+                    : cache.findNeighborhood(key, sourceHash, version, maxDegree, pageBytes);
+            if (cached == null) {
+                position = start;
+            } else {
+                cached.encode(results);
+            }
+        }
+        return position == null;
+    }
+
+    ByteWriter getResults() {
+        return results;
     }
 
     /** Runs the callback if the last step has completed this query, and returns whether it has. */
@@ -73,20 +90,24 @@ final class NeighborhoodQuery {
     }
 
     /** Examines up to maxCost entries. Returns false if another step must follow. */
-    private boolean readStep(EdgeSource source, SourceSeeker seeker, int maxCost) {
+    private boolean readStep(
+            EdgeSource source, LongFunction<SourceSeeker> openSeeker, @Nullable NeighborhoodTable cache, int maxCost) {
         remainingCost = maxCost;
-        while (position != null || (requests.hasRemaining() && results.getLength() < maxResultBytes)) {
-            EdgeView start = position == null ? startRequest(source.partitioner()) : position;
-            if (position != null || !readCachedNode(source, seeker, start)) {
-                if (!readNode(source, seeker, start)) {
-                    return false;
-                }
-                addToCache();
+        while (!readCachedNodes(cache, source.partitioner())) {
+            EdgeView start = requireNonNull(position);
+            if (!readNode(source, openSeeker.apply(version), start)) {
+                return false;
             }
-            boolean isHub = degree > maxDegree;
-            results.writeVarint(degree)
-                    .writeBytes(page.getArray(), 0, isHub ? 0 : page.getLength())
-                    .writeBytes(isHub ? EdgeView.EMPTY : nextPagePosition);
+            if (cache != null
+                    && isWholeSmallNode()
+                    && version >= source.history().removals().getLastVersion()
+                    && !openSeeker.apply(Long.MAX_VALUE).hasEntryAfter(sourceHash, version)) {
+                cache.addRecord(key, sourceHash, version, degree, page);
+            }
+            Neighborhood result = degree > maxDegree
+                    ? Neighborhood.createForHub(maxDegree)
+                    : new Neighborhood(degree, new ByteReader(page.getArray(), 0, page.getLength()), nextPagePosition);
+            result.encode(results);
             position = null;
         }
         return true;
@@ -107,33 +128,12 @@ final class NeighborhoodQuery {
         return start.length == 0 ? EdgeView.createLowerBound(sourceHash) : Positions.decodePosition(start);
     }
 
-    /** Returns false unless the cache has the node at a version since which it has had no entry, and no removal has come. */
-    private boolean readCachedNode(EdgeSource source, SourceSeeker seeker, EdgeView start) {
-        ByteReader record = cache == null || !isFirstPage ? null : cache.findRecord(key, sourceHash, cacheRecord);
-        if (record == null) {
-            return false;
-        }
-        long cachedVersion = record.readVarint();
-        long cachedDegree = record.readVarint();
-        if (cachedVersion > version
-                || cachedVersion < source.history().removals().getLastVersion()
-                || cachedDegree > maxDegree
-                || record.getRemaining() > pageBytes
-                || (cachedVersion < version && seeker.mayHaveEntries(start, cachedVersion + 1))) {
-            return false;
-        }
-        degree = cachedDegree;
-        page.writeRaw(record.getArray(), record.getPosition(), record.getRemaining());
-        return true;
-    }
-
-    private void addToCache() {
-        boolean isWholeNode = isFirstPage && pageBytes > 0 && degree <= maxDegree && nextPagePosition.length == 0;
-        if (cache != null && isWholeNode && page.getLength() <= NeighborhoodCache.Table.MAX_ENTRY_BYTES) {
-            cacheRecord.truncate(0);
-            cacheRecord.writeBytes(key).writeVarint(version).writeVarint(degree);
-            cache.addRecord(sourceHash, cacheRecord.writeRaw(page.getArray(), 0, page.getLength()));
-        }
+    private boolean isWholeSmallNode() {
+        return isFirstPage
+                && pageBytes > 0
+                && degree <= maxDegree
+                && nextPagePosition.length == 0
+                && page.getLength() <= NeighborhoodTable.MAX_ENTRY_BYTES;
     }
 
     /** Returns false if the step has ended first. */

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the entries of one source hash after another, in those runs that can have any. Used by one worker task. */
 final class SourceSeeker {
+    /** Bounds {@link #hasEntryAfter} where a hub has the same source hash. */
+    private static final int MAX_EXAMINED_COUNT = 1024;
+
     private final EdgeSource source;
     private final List<Run> runs;
     private final @Nullable RunCursor[] cursors;
@@ -44,16 +47,20 @@ final class SourceSeeker {
         return new MergeIterator(matches);
     }
 
-    /** Returns false only if the source hash of bound has no entry with a version from minVersion to that of the read. */
-    boolean mayHaveEntries(EdgeView bound, long minVersion) {
-        int sourceHash = EdgeView.getSourceHash(bound.sortKey);
+    /** Returns false only if sourceHash has no entry with a version above version, and at most that of the read. */
+    boolean hasEntryAfter(int sourceHash, long version) {
+        EdgeView bound = EdgeView.createLowerBound(sourceHash);
+        int remainingCount = MAX_EXAMINED_COUNT;
         for (int index = 0; index < cursors.length; index++) {
             if (runs.get(index).mayContainSource(sourceHash)) {
                 RunCursor cursor = openCursor(index);
-                cursor.setMinVersion(minVersion);
-                if (cursor.seekEdge(bound, EdgeView.getMaxSortKey(sourceHash))
-                        && EdgeView.getSourceHash(cursor.sortKey) == sourceHash) {
-                    return true;
+                cursor.setMinVersion(version + 1);
+                boolean hasEntry = cursor.seekEdge(bound, EdgeView.getMaxSortKey(sourceHash));
+                while (hasEntry && EdgeView.getSourceHash(cursor.sortKey) == sourceHash) {
+                    if (cursor.getVersion(cursor.laterCount) > version || --remainingCount == 0) {
+                        return true;
+                    }
+                    hasEntry = cursor.advanceEdge();
                 }
             }
         }

@@ -108,6 +108,7 @@ final class StoreContent {
     }
 
     void addRemoval(Removal removal) {
+        neighborhoodCache.dropTable();
         history = new EdgeHistory(
                 history.marks().withRemoval(removal.version()),
                 history.removals().withRemovals(List.of(removal)));
@@ -200,6 +201,7 @@ final class StoreContent {
 
     void addEdges(long version, byte[] array, int offset, int length, boolean isSearched) {
         mainSet.addEdges(version, array, offset, length, isSearched);
+        neighborhoodCache.markEdges(version, array, offset, length);
     }
 
     void addStagedEdges(long stageId, byte[] array, int offset, int length) {
@@ -214,6 +216,7 @@ final class StoreContent {
         updateMarks(marks -> marks.withLoad(version));
         RunSet stage = setsByStageId.remove(stageId);
         if (stage != null) {
+            neighborhoodCache.dropTable();
             stage.commitEdges(version);
             committedSets.add(stage);
             handleChange(List.of());

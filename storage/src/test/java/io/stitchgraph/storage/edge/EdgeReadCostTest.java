@@ -1,5 +1,6 @@
 package io.stitchgraph.storage.edge;
 
+import static io.stitchgraph.storage.edge.StoreFixture.PARTITIONER;
 import static io.stitchgraph.storage.edge.StoreFixture.createBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,40 @@ class EdgeReadCostTest {
         assertThat(readNode("node", 2).edges()).hasSize(3);
         fixture.store.addRemoval(new Removal(4, List.of(new RemovalRule.Nodes(List.of("node".getBytes(UTF_8))))));
         assertThat(readNode("node", 4).edges()).isEmpty();
+    }
+
+    /** The first read sees neither the later entry, nor a mark of it: that was added before the cache existed. */
+    @Test
+    void cachesNoNodeThatHasLaterEntry() {
+        fixture.addBatch(createBatch(1, createStar("node", 0, 3)));
+        fixture.addBatch(createBatch(5, createStar("node", 3, 1)));
+        fixture.writeCheckpoint("first");
+
+        assertThat(readNode("node", 2).edges()).hasSize(3);
+        assertThat(readNode("node", 5).edges()).hasSize(4);
+    }
+
+    @Test
+    void publishesCachedNodeOnlyForVersionsThatItIsExactFor() {
+        byte[] key = "node".getBytes(UTF_8);
+        long keyHash = PARTITIONER.hashKey(key);
+        fixture.addBatch(createBatch(1, createStar("node", 0, 3)));
+        readNode("node", 2);
+        CachedNeighborhoods cache = Objects.requireNonNull(fixture.store.publishNeighborhoods(4));
+
+        assertThat(cache.findNeighborhood(key, keyHash, 4, 3, 1000))
+                .extracting(Neighborhood::degree)
+                .isEqualTo(3L);
+        assertThat(cache.findNeighborhood(key, keyHash, 4, 1, 1000))
+                .extracting(Neighborhood::degree)
+                .isEqualTo(2L);
+        assertThat(cache.findNeighborhood(key, keyHash, 1, 3, 1000)).isNull();
+        assertThat(cache.findNeighborhood(key, keyHash, 5, 3, 1000)).isNull();
+
+        fixture.addStagedEdges(7, createStar("node", 3, 1));
+        fixture.store.commitStage(7, 5);
+        assertThat(fixture.store.publishNeighborhoods(5)).isNull();
+        assertThat(readNode("node", 5).edges()).hasSize(4);
     }
 
     /** The nodes take several times the cache's first size. */

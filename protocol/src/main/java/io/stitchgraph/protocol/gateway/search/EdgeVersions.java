@@ -65,6 +65,10 @@ final class EdgeVersions {
         }
     }
 
+    long getLastRemovalVersion() {
+        return lastRemovalVersion;
+    }
+
     boolean isShipped(long version) {
         return version <= shippedVersion;
     }

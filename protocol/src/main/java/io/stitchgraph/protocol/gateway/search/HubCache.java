@@ -20,10 +20,20 @@ final class HubCache {
     private final Long2ObjectLinkedOpenHashMap<Hub> hubs = new Long2ObjectLinkedOpenHashMap<>();
 
     private long byteCount;
+    private long removalVersion;
 
     HubCache(EdgeVersions versions, long maxBytes) {
         this.versions = versions;
         this.maxBytes = maxBytes;
+    }
+
+    /** A removal invalidates every entry, and the key of an erased node must not stay in memory. */
+    void clearAfterRemoval() {
+        if (versions.getLastRemovalVersion() > removalVersion) {
+            removalVersion = versions.getLastRemovalVersion();
+            hubs.clear();
+            byteCount = 0;
+        }
     }
 
     /** Returns true only if key has more than maxDegree edges at version. */
@@ -36,6 +46,9 @@ final class HubCache {
     }
 
     void addHub(byte[] key, long keyHash, long minDegree, long version) {
+        if (version < removalVersion) {
+            return;
+        }
         Hub replaced = hubs.putAndMoveToLast(keyHash, new Hub(key, minDegree, version));
         byteCount += key.length + (replaced == null ? ENTRY_BYTES : -replaced.key().length);
         while (byteCount > maxBytes) {

@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.gateway.search;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.gateway.call.Request;
-import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.storage.edge.Neighborhood;
 import java.util.function.Consumer;
 
@@ -44,7 +43,13 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
         if (maxDegree != Neighborhood.NO_MAX_DEGREE
                 && traversal.services.hubs().containsHub(key, keyHash, maxDegree, traversal.version)) {
             traversal.services.gateway().context().addCount(Counter.HUB_CACHE_HITS, 1);
-            addNeighborhood(index, new Neighborhood(maxDegree + 1, Bytes.EMPTY.openReader(), FIRST_POSITION));
+            addNeighborhood(index, Neighborhood.createForHub(maxDegree));
+            return;
+        }
+        Neighborhood cached =
+                position.length == 0 ? traversal.findLocalNeighborhood(key, keyHash, maxDegree, pageBytes) : null;
+        if (cached != null) {
+            addNeighborhood(index, cached);
             return;
         }
         ByteWriter requests =

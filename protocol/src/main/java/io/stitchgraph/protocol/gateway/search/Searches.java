@@ -14,9 +14,12 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Admits the searches of one gateway. Those of checks have a limit of their own. Owned by the event loop. */
 public final class Searches {
@@ -26,12 +29,13 @@ public final class Searches {
     private final Admission checkSearches;
     private final Admission pathReads;
 
-    public Searches(Services gateway) {
+    public Searches(Services gateway, IntFunction<@Nullable CachedNeighborhoods> localCachesByShard) {
         ServerContext context = gateway.context();
         var edgeVersions = new EdgeVersions(gateway);
         MemoryBudget budget = context.platform().memory().getBudget();
         services = new SearchServices(
                 gateway,
+                localCachesByShard,
                 new NeighborhoodReads(context, gateway.dispatcher(), edgeVersions),
                 edgeVersions,
                 new BanFilter(context, gateway.dispatcher()),
@@ -44,6 +48,7 @@ public final class Searches {
     public void handleVersionUpdate(StreamMessage.VersionUpdate update) {
         services.banFilter().handleVersionUpdate(update);
         services.edgeVersions().handleVersionUpdate(update);
+        services.hubs().clearAfterRemoval();
     }
 
     public void findPath(PathQuery query, ReadMode mode, long timeoutMillis, Callback<PathResult> callback) {

@@ -2,15 +2,20 @@ package io.stitchgraph.protocol.gateway.search;
 
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.SearchLimits;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.call.BulkQueue;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import io.stitchgraph.storage.edge.NeighborEntry;
+import io.stitchgraph.storage.edge.Neighborhood;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The graph that one search sees, and its access to the shards. The search of a check reads at once, up to a budget. All
@@ -19,6 +24,9 @@ import java.util.Set;
 final class Traversal {
     /** The reads of a check's search that take precedence, which is the default of its maxVisited. */
     private static final int MAX_URGENT_READS = 10_000;
+
+    /** Further reads are calls even to this server, so that a large search yields its loop. */
+    private static final int MAX_LOCAL_READS = 256;
 
     private static final int MAX_SLICE_NODES = 2048;
 
@@ -39,6 +47,7 @@ final class Traversal {
     private final SearchMemory.Share memory;
     private final Set<ByteBuffer> skippedHubs = new HashSet<>();
     private int urgentReadCount;
+    private int localReadCount;
 
     /** The owner of request releases memory when request ends. */
     Traversal(
@@ -75,6 +84,21 @@ final class Traversal {
                 return Math.max(count, Admission.REQUEST_COST);
             });
         }
+    }
+
+    /** Returns the first page of a node from the cache of a replica on this server, or null. */
+    @Nullable
+    Neighborhood findLocalNeighborhood(byte[] key, long keyHash, long maxDegree, int pageBytes) {
+        ServerContext context = services.gateway().context();
+        CachedNeighborhoods cache = localReadCount == MAX_LOCAL_READS
+                ? null
+                : services.localCachesByShard().apply(context.partitioner().getShard(keyHash));
+        Neighborhood page = cache == null ? null : cache.findNeighborhood(key, keyHash, version, maxDegree, pageBytes);
+        if (page != null) {
+            localReadCount++;
+            context.addCount(Counter.NEIGHBORHOOD_CACHE_HITS, 1);
+        }
+        return page;
     }
 
     boolean allowsType(NeighborEntry entry) {

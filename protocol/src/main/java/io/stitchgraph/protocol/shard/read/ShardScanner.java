@@ -26,6 +26,8 @@ import io.stitchgraph.protocol.shard.label.DeltaFollower;
 import io.stitchgraph.protocol.shard.log.ShardLog;
 import io.stitchgraph.protocol.shard.shipping.EdgeReadBarrier;
 import io.stitchgraph.protocol.shard.shipping.UnshippedEdges;
+import io.stitchgraph.storage.edge.CachedNeighborhoods;
+import io.stitchgraph.storage.edge.EdgeStore;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -83,20 +85,13 @@ public final class ShardScanner {
     }
 
     public void handleNeighborhoods(Caller caller, NeighborhoodRequest request) {
-        Runnable read = () -> log.getEdgeStore()
-                .readNeighborhoods(
-                        request.requests().openReader(),
-                        request.version(),
-                        request.isUrgent(),
-                        MAX_NEIGHBORHOOD_BYTES,
-                        result -> sendPayload(caller, result == null ? null : Bytes.wrap(result)));
         runWhenReadable(
                 caller,
                 request.version(),
                 /* readsEdges= */ true,
                 () -> {
                     if (startScan(caller, request.version())) {
-                        runWithReverseEntries(caller, read);
+                        runWithReverseEntries(caller, () -> readNeighborhoods(caller, request));
                     }
                 });
     }
@@ -108,6 +103,25 @@ public final class ShardScanner {
         } catch (CorruptDataException _) {
             refuseCursor(caller);
         }
+    }
+
+    /** Only checks are answered on the loop, because a large search must yield it. */
+    private void readNeighborhoods(Caller caller, NeighborhoodRequest request) {
+        EdgeStore store = log.getEdgeStore();
+        ByteWriter cached = request.isUrgent()
+                ? store.findCachedNeighborhoods(
+                        request.requests().openReader(), request.version(), MAX_NEIGHBORHOOD_BYTES)
+                : null;
+        if (cached != null) {
+            sendPayload(caller, Bytes.wrap(cached));
+            return;
+        }
+        store.readNeighborhoods(
+                request.requests().openReader(),
+                request.version(),
+                request.isUrgent(),
+                MAX_NEIGHBORHOOD_BYTES,
+                result -> sendPayload(caller, result == null ? null : Bytes.wrap(result)));
     }
 
     private void runWhenReadable(Caller caller, long version, boolean readsEdges, Runnable task) {
@@ -131,6 +145,22 @@ public final class ShardScanner {
                 && follower.hasApplied(version)
                 && version <= barrier.getEdgeVersion()
                 && hasCommittedLoads(version);
+    }
+
+    /** Returns null unless this replica has cached neighborhoods, and would now answer a read of them. */
+    public @Nullable CachedNeighborhoods publishNeighborhoods() {
+        EdgeStore store = reader.findEdgeStore();
+        if (store == null) {
+            return null;
+        }
+        long version = Math.min(barrier.getEdgeVersion(), follower.getLabels().getAppliedVersion());
+        CachedNeighborhoods neighborhoods = store.publishNeighborhoods(version);
+        return neighborhoods != null && hasStoredEdges(version) && hasReverseEntries() ? neighborhoods : null;
+    }
+
+    private boolean hasReverseEntries() {
+        return context.view().getUpgradeVersion() == 0
+                || log.getBackfill().isComplete(context.settings().shardCount());
     }
 
     /** The shard's leader logs the commit of a load within milliseconds of its version. */
@@ -297,11 +327,10 @@ public final class ShardScanner {
     }
 
     private void runWithReverseEntries(Caller caller, Runnable scan) {
-        long upgradeVersion = context.view().getUpgradeVersion();
         int shardCount = context.settings().shardCount();
-        if (upgradeVersion == 0 || log.getBackfill().isComplete(shardCount)) {
+        if (hasReverseEntries()) {
             scan.run();
-        } else if (upgradeVersion == ClusterView.UNKNOWN_VERSION) {
+        } else if (context.view().getUpgradeVersion() == ClusterView.UNKNOWN_VERSION) {
             sendPayload(caller, null);
         } else {
             runningScans.remove(caller);
