@@ -5,8 +5,13 @@ import static io.stitchgraph.simulation.ReleasedArchive.SERVER_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.oracle.Search;
+import io.stitchgraph.protocol.api.CheckResult;
+import io.stitchgraph.protocol.api.GraphPath;
 import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.NearestBan;
 import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.simulation.History.StoredEdge;
 import io.stitchgraph.simulation.History.TextEdge;
@@ -14,6 +19,7 @@ import io.stitchgraph.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +95,56 @@ class BackfillTest {
 
         SERVER_IDS.forEach(id -> cluster.getServer(id).getDisk().setFreeBytes(SimulatedDisk.TOTAL_BYTES / 2));
         checkEveryNode();
+    }
+
+    /** The first edge of the path is a reverse entry, so a search of a partial backfill would find another path or none. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
+    void refusesSearchesUntilTheyAreExact(String release) throws Exception {
+        startCluster(ReleasedArchive.unpackArchive(release, directory), 1);
+        SERVER_IDS.forEach(id -> cluster.getServer(id).getDisk().setFreeBytes(900 << 20));
+        cluster.waitUntilReady();
+        cluster.getScheduler().runFor(Duration.ofSeconds(10));
+        var searches = new SearchClient(client);
+        var search = new Search(List.of("card:1"), "card:71", 4, 30, List.of(), 10_000);
+        assertThat(client.waitForCall(searches.findPath(0, search, ReadMode.FRESH, DEFAULT_TIMEOUT_MILLIS))
+                        .describeFailure())
+                .contains("UNAVAILABLE", INCOMPLETE_MESSAGE);
+
+        SERVER_IDS.forEach(id -> cluster.getServer(id).getDisk().setFreeBytes(SimulatedDisk.TOTAL_BYTES / 2));
+        var banSearch = new Search(List.of("card:4"), null, 4, 30, List.of(), 10_000);
+        List<Call<PathResult>> reads = new ArrayList<>();
+        List<Call<CheckResult>> checks = new ArrayList<>();
+        while (checks.size() < 10_000
+                && reads.stream().filter(Call::isSuccessful).count() < 50) {
+            cluster.getScheduler().runUntil(() -> countPages() > 0, Duration.ofSeconds(30));
+            ReadMode mode = reads.size() % 2 == 0 ? ReadMode.FRESH : new ReadMode.Stale(2000);
+            reads.add(searches.findPath(reads.size() % 3, search, mode, DEFAULT_TIMEOUT_MILLIS));
+            checks.add(searches.writeAndSearch(checks.size() % 3, List.of(), banSearch, mode, DEFAULT_TIMEOUT_MILLIS));
+            cluster.getScheduler().runFor(Duration.ofMillis(2));
+        }
+        client.waitForAllCalls();
+
+        assertThat(reads.getFirst().describeFailure()).contains(INCOMPLETE_MESSAGE);
+        assertThat(reads)
+                .filteredOn(Call::isSuccessful)
+                .isNotEmpty()
+                .allSatisfy(call -> assertThat(
+                                SearchClient.decodePath(call.getResult().path()).nodes())
+                        .containsExactly("card:1", "account:1", "card:71"));
+        List<NearestBan> outcomes = checks.stream()
+                .map(call -> call.getResult().nearestBans().getFirst())
+                .toList();
+        assertThat(outcomes.getFirst()).isInstanceOf(NearestBan.Failure.class);
+        GraphPath expectedPath = ((NearestBan.Answer) outcomes.getLast()).path();
+        assertThat(expectedPath.isFound()).isTrue();
+        assertThat(outcomes).allSatisfy(outcome -> {
+            switch (outcome) {
+                case NearestBan.Failure failure -> assertThat(failure.message()).contains(INCOMPLETE_MESSAGE);
+                case NearestBan.Answer answer ->
+                    assertThat(SearchClient.decodePath(answer.path())).isEqualTo(SearchClient.decodePath(expectedPath));
+            }
+        });
     }
 
     @Test
