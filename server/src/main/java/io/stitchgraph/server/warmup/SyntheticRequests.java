@@ -2,6 +2,8 @@ package io.stitchgraph.server.warmup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.stitchgraph.schema.SearchLimits;
+import io.stitchgraph.schema.NearestBanQuery;
 import com.google.protobuf.ByteString;
 import io.stitchgraph.schema.Edge;
 import io.stitchgraph.schema.ReadComponents;
@@ -15,7 +17,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 
-/** An endless sequence of requests of both protocols with the mix of payment traffic: writes, checks, bans and listings. */
+/** An endless sequence of requests of both protocols with the mix of payment traffic: writes, checks, searches, bans and listings. */
 final class SyntheticRequests {
     private static final String[] KEY_PREFIXES = {"account:", "card:", "device:", "address:"};
 
@@ -23,6 +25,13 @@ final class SyntheticRequests {
     private static final int COMPONENT_SIZE = 8;
 
     private static final int MAX_PAYMENT_EDGE_COUNT = 4;
+
+    /** One check in this many searches the nearest ban. */
+    private static final int SEARCH_PERIOD = 2;
+    /** Low enough that the synthetic graph has hubs. */
+    private static final int MAX_DEGREE = 8;
+
+    private static final int MAX_LAG_MILLIS = 2000;
 
     private record IndexPair(int source, int target) {}
 
@@ -68,10 +77,15 @@ final class SyntheticRequests {
                         .setTarget(encodeKey(pair.target()))
                         .setType(ByteString.copyFromUtf8(random.nextInt(4) == 0 ? "" : "paid_with")));
             }
-            request.setWriteEdges(
-                    random.nextInt(4) == 0
-                            ? write
-                            : write.addCheck(write.getEdges(0).getSource()));
+            if (random.nextInt(4) > 0) {
+                write.addCheck(write.getEdges(0).getSource());
+                if (random.nextInt(SEARCH_PERIOD) == 0) {
+                    write.setNearestBan(NearestBanQuery.newBuilder()
+                            .setLimits(SearchLimits.newBuilder().setMaxDegree(MAX_DEGREE))
+                            .setMaxLagMillis(MAX_LAG_MILLIS));
+                }
+            }
+            request.setWriteEdges(write);
         } else if (draw < 80) {
             request.setReadConnected(ReadConnected.newBuilder().setA(key).setB(encodeKey(random.nextInt(nodeCount))));
         } else if (draw < 99) {
@@ -94,7 +108,10 @@ final class SyntheticRequests {
         String check = random.nextInt(4) == 0
                 ? ""
                 : ",\"check\":[" + quoteKey(edges.getLast().source()) + "]";
-        return createPost("/v1/edges", body + check + "}");
+        String search = check.isEmpty() || random.nextInt(SEARCH_PERIOD) > 0
+                ? ""
+                : ",\"nearestBan\":{\"maxDegree\":" + MAX_DEGREE + ",\"maxLagMillis\":" + MAX_LAG_MILLIS + "}";
+        return createPost("/v1/edges", body + check + search + "}");
     }
 
     private List<IndexPair> drawEdges(int edgeCount) {
