@@ -57,21 +57,19 @@ class SearchRecoveryTest {
     @Test
     void forgetsHubAndBanOfLostVersions() {
         var script = new ScriptedCluster(1, 9, 1);
-        int survivorId = script.getReplicaIds(0).stream()
-                .filter(script.getReplicaIds(ROOT)::contains)
-                .findFirst()
-                .orElseThrow();
+        List<Integer> survivorIds = List.of(
+                script.getFollowerIds(0).getFirst(), script.getFollowerIds(ROOT).getFirst());
         List<Integer> hostIds = script.cluster.getServerIds().stream()
                 .filter(id -> script.getReplicaIds(0).contains(id)
                         || script.getReplicaIds(ROOT).contains(id))
                 .toList();
-        List<Integer> lostIds = hostIds.stream().filter(id -> id != survivorId).toList();
+        List<Integer> lostIds = hostIds.stream().filter(id -> !survivorIds.contains(id)).toList();
         int gatewayId = IntStream.range(0, 9)
                 .filter(id -> !hostIds.contains(id))
                 .findFirst()
                 .orElseThrow();
         writeGraph(script, gatewayId);
-        script.getServer(survivorId).crash();
+        survivorIds.forEach(id -> script.getServer(id).crash());
         // The script's client would report the loss as a violation.
         var client = new RecordingClient(script.cluster);
         List<TextEdge> lostEdges =

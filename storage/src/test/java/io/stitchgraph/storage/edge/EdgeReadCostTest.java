@@ -109,7 +109,7 @@ class EdgeReadCostTest {
         assertThat(cache.findNeighborhood(key, keyHash, 1, 3, 1000)).isNull();
         assertThat(cache.findNeighborhood(key, keyHash, 5, 3, 1000)).isNull();
 
-        fixture.addStagedEdges(7, createStar("node", 3, 1));
+        fixture.addStagedEdges(7, createStar("node", 4, 1));
         fixture.store.commitStage(7, 5);
         assertThat(fixture.store.publishNeighborhoods(5)).isNull();
         assertThat(readNode("node", 5).edges()).hasSize(4);
