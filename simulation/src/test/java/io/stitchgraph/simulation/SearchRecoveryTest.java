@@ -53,17 +53,41 @@ class SearchRecoveryTest {
         script.recoverAndAudit();
     }
 
-    /** The gateway has no replica, and keeps running. The lost versions make a hub of "middle", and add a nearer ban. */
+    /** The root suspends itself, because it hears of a server that has seen the lost versions. */
     @Test
-    void forgetsHubAndBanOfLostVersions() {
+    void refusesSearchesOfSuspendedCluster() {
         var script = new ScriptedCluster(1, 9, 1);
+        int gatewayId = loseVersions(script, /* isGatewayIsolated= */ false);
+
+        assertRefusal(script.client, gatewayId, "lost versions");
+    }
+
+    @Test
+    void findsNoHubOrBanOfLostVersions() {
+        var script = new ScriptedCluster(1, 9, 1);
+        int gatewayId = loseVersions(script, /* isGatewayIsolated= */ true);
+        script.cluster.getNetwork().healPartitions();
+        script.runFor(Duration.ofSeconds(5));
+
+        assertRefusal(script.client, gatewayId, "diverged");
+        script.cluster.getServerIds().stream()
+                .filter(id -> id != gatewayId)
+                .forEach(id -> assertPath(script.client, id, "start", "middle", "banned"));
+    }
+
+    /**
+     * Forces both groups to continue without versions that make a hub of "middle" and ban it. Returns the id of a server without
+     * replicas that has searched those versions, and has kept running.
+     */
+    private static int loseVersions(ScriptedCluster script, boolean isGatewayIsolated) {
         List<Integer> survivorIds = List.of(
                 script.getFollowerIds(0).getFirst(), script.getFollowerIds(ROOT).getFirst());
         List<Integer> hostIds = script.cluster.getServerIds().stream()
                 .filter(id -> script.getReplicaIds(0).contains(id)
                         || script.getReplicaIds(ROOT).contains(id))
                 .toList();
-        List<Integer> lostIds = hostIds.stream().filter(id -> !survivorIds.contains(id)).toList();
+        List<Integer> lostIds =
+                hostIds.stream().filter(id -> !survivorIds.contains(id)).toList();
         int gatewayId = IntStream.range(0, 9)
                 .filter(id -> !hostIds.contains(id))
                 .findFirst()
@@ -83,17 +107,25 @@ class SearchRecoveryTest {
         script.runFor(Duration.ofSeconds(2));
         assertPath(client, gatewayId, "start", "middle");
 
+        if (isGatewayIsolated) {
+            script.cluster.getNetwork().isolateServer(gatewayId);
+        }
         wipeServers(script, lostIds);
         startAndForce(
                 script, hostIds, lostIds.stream().mapToInt(Integer::intValue).toArray());
-        script.cluster.waitUntilReady();
+        return gatewayId;
+    }
 
-        assertPath(script.client, gatewayId, "start", "middle", "banned");
-        script.client.retryCall(
-                () -> script.client.writeBans(gatewayId, List.of("card"), true, DEFAULT_TIMEOUT_MILLIS));
-        script.runFor(Duration.ofSeconds(2));
-        assertPath(script.client, gatewayId, "start", "card");
-        script.recoverAndAudit();
+    private static void assertRefusal(RecordingClient client, int serverId, String expectedReason) {
+        var searches = new SearchClient(client);
+        for (ReadMode mode : List.of(ReadMode.FRESH, STALE)) {
+            List<Call<?>> calls = List.of(
+                    searches.findPath(serverId, SEARCH, mode, DEFAULT_TIMEOUT_MILLIS),
+                    searches.writeAndSearch(serverId, PAYMENT, SEARCH, mode, DEFAULT_TIMEOUT_MILLIS));
+            client.waitForAllCalls();
+            assertThat(calls)
+                    .allSatisfy(call -> assertThat(call.describeFailure()).contains("UNAVAILABLE", expectedReason));
+        }
     }
 
     private static void writeGraph(ScriptedCluster script, int serverId) {

@@ -2,14 +2,14 @@ package io.stitchgraph.server.warmup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.stitchgraph.schema.SearchLimits;
-import io.stitchgraph.schema.NearestBanQuery;
 import com.google.protobuf.ByteString;
 import io.stitchgraph.schema.Edge;
+import io.stitchgraph.schema.NearestBanQuery;
 import io.stitchgraph.schema.ReadComponents;
 import io.stitchgraph.schema.ReadConnected;
 import io.stitchgraph.schema.ReadMode;
 import io.stitchgraph.schema.Request;
+import io.stitchgraph.schema.SearchLimits;
 import io.stitchgraph.schema.WriteBans;
 import io.stitchgraph.schema.WriteEdges;
 import java.util.ArrayList;
