@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.api.NearestBan;
 import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.simulation.History.TextEdge;
+import io.stitchgraph.testkit.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +150,59 @@ final class SearchTest {
 
         writePath("link", keys.getLast(), keys.getFirst());
         assertThat(findNodes(search)).containsExactly(keys.getFirst(), keys.getLast());
+    }
+
+    @Test
+    void readsLargeLevelOnlyUpToFirstBan() {
+        writeParallelPaths(1000);
+        List<String> bannedKeys =
+                IntStream.range(0, 100).mapToObj(index -> "outer" + index).toList();
+        script.client.retryCall(() -> script.client.writeBans(0, bannedKeys, true, TIMEOUT_MILLIS));
+
+        assertThat(check(List.of(), "center", 30, ReadMode.FRESH).path().edges())
+                .hasSize(2);
+        assertThat(script.getCounter("neighborhood_reads")).isBetween(2L, 200L);
+    }
+
+    /** Each search reads 400 nodes, and they arrive far faster than the window serves them. */
+    @Test
+    void refusesOnlyUnstartedLargeSearchesInOverload() {
+        writeParallelPaths(200);
+        writePath("link", "small", "neighbor", "banned");
+        script.runFor(Duration.ofSeconds(2));
+        check(List.of(), "center", 30, STALE);
+        script.runFor(Duration.ofSeconds(1));
+        long startCount = countNodeReads();
+        script.cluster
+                .getNetwork()
+                .setConditions(NetworkConditions.RELIABLE.withLatency(Duration.ofMillis(10), Duration.ofMillis(10)));
+
+        List<Call<CheckResult>> largeCalls = new ArrayList<>();
+        List<Call<CheckResult>> smallCalls = new ArrayList<>();
+        for (int index = 0; index < 400; index++) {
+            largeCalls.add(sendCheck(List.of(), "center", 30, STALE, TIMEOUT_MILLIS));
+            if (index % 20 == 0) {
+                smallCalls.add(sendCheck(List.of(), "small", 30, STALE, TIMEOUT_MILLIS));
+            }
+            script.runFor(Duration.ofMillis(3));
+        }
+        script.client.waitForAllCalls();
+
+        assertThat(smallCalls).allMatch(call -> getAnswer(call).path().isFound());
+        List<Call<CheckResult>> refusedCalls = largeCalls.stream()
+                .filter(call -> call.getResult().nearestBans().getFirst() instanceof NearestBan.Failure)
+                .toList();
+        int answeredCount = largeCalls.size() - refusedCalls.size();
+        assertThat(answeredCount).isBetween(40, 200);
+        assertThat(refusedCalls)
+                .map(call ->
+                        ((NearestBan.Failure) call.getResult().nearestBans().getFirst()).code())
+                .containsOnly(ErrorCode.RESOURCE_EXHAUSTED);
+        Call<CheckResult> lastRefused = refusedCalls.getLast();
+        assertThat(Duration.ofNanos(lastRefused.getEndNanos() - lastRefused.getStartNanos()))
+                .isLessThan(Duration.ofMillis(150));
+        // A refused search has read its start node, in two pages at most.
+        assertThat(countNodeReads() - startCount).isLessThan(410L * answeredCount + 3L * largeCalls.size());
     }
 
     @Test
@@ -325,6 +379,20 @@ final class SearchTest {
         script.runFor(Duration.ofSeconds(1));
         checkStar();
         script.runFor(Duration.ofSeconds(1));
+    }
+
+    /** Gives "center" pathCount paths of two edges, and a ban at five hops. */
+    private void writeParallelPaths(int pathCount) {
+        writeStar("center", "inner", pathCount);
+        writeEdges(IntStream.range(0, pathCount)
+                .mapToObj(index -> new TextEdge("inner" + index, "outer" + index, "link"))
+                .toList());
+        writePath("link", "center", "p1", "p2", "p3", "p4", "banned");
+        banNode("banned");
+    }
+
+    private long countNodeReads() {
+        return script.getCounter("neighborhood_reads") + script.getCounter("neighborhood_cache_hits");
     }
 
     private Remover startRemoval(Remover.Selection selection) {

@@ -2,6 +2,8 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.storage.edge.ReadPriority;
+import java.util.List;
 
 /**
  * Reads the neighborhoods of some nodes at version, for any number of searches. requests and the response are those of
@@ -9,15 +11,22 @@ import io.stitchgraph.platform.ByteWriter;
  *
  * @param isShipped false if every replica may have to wait for shipments, so that an early hedge would not help
  */
-public record NeighborhoodRequest(long version, boolean isUrgent, boolean isShipped, Bytes requests)
+public record NeighborhoodRequest(long version, ReadPriority priority, boolean isShipped, Bytes requests)
         implements GroupRequest {
+    private static final List<ReadPriority> PRIORITIES = List.of(ReadPriority.values());
+
     static NeighborhoodRequest decode(ByteReader reader) {
         return new NeighborhoodRequest(
-                reader.readVarint(), reader.readBoolean(), reader.readBoolean(), Bytes.decode(reader));
+                reader.readVarint(),
+                PRIORITIES.get(reader.readVarintBelow(PRIORITIES.size())),
+                reader.readBoolean(),
+                Bytes.decode(reader));
     }
 
     @Override
     public void encode(ByteWriter writer) {
-        requests.encode(writer.writeVarint(version).writeBoolean(isUrgent).writeBoolean(isShipped));
+        requests.encode(writer.writeVarint(version)
+                .writeVarint(PRIORITIES.indexOf(priority))
+                .writeBoolean(isShipped));
     }
 }

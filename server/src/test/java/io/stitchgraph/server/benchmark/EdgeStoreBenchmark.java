@@ -18,6 +18,7 @@ import io.stitchgraph.storage.edge.EdgeCursor;
 import io.stitchgraph.storage.edge.EdgeSnapshot;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.Neighborhood;
+import io.stitchgraph.storage.edge.ReadPriority;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -313,7 +314,8 @@ public final class EdgeStoreBenchmark {
     private void readNeighborhoods(List<byte[]> keys, Consumer<ByteWriter> callback) {
         var requests = new ByteWriter();
         keys.forEach(key -> Neighborhood.writeRequest(key, MAX_DEGREE, Integer.MAX_VALUE, new byte[0], requests));
-        store.readNeighborhoods(new ByteReader(requests.toByteArray()), version, true, Integer.MAX_VALUE, callback);
+        store.readNeighborhoods(
+                new ByteReader(requests.toByteArray()), version, ReadPriority.URGENT, Integer.MAX_VALUE, callback);
     }
 
     private void measureScans() {

@@ -321,19 +321,18 @@ public final class EdgeStore implements AutoCloseable {
     /**
      * Answers a sequence of {@link Neighborhood#writeRequest}. It stops reading a node at its first edge beyond maxDegree.
      *
-     * @param isUrgent true for the search of a check, which waits for no other kind of read
      * @param maxResultBytes the read ends after the node with which its result reaches this size
      * @param callback receives the encoded {@link Neighborhood}s of a prefix of requests, or null as for {@link #scanEdges}
      */
     public void readNeighborhoods(
             ByteReader requests,
             long version,
-            boolean isUrgent,
+            ReadPriority priority,
             int maxResultBytes,
             Consumer<@Nullable ByteWriter> callback) {
         var query = new NeighborhoodQuery(requests, version, maxResultBytes, callback);
-        if (!isUrgent) {
-            submitSteps(context.readWorker, List.of(query));
+        if (priority != ReadPriority.URGENT) {
+            submitSteps(priority == ReadPriority.LOW ? context.largeSearchWorker : context.readWorker, List.of(query));
             return;
         }
         if (urgentQueries.isEmpty()) {
@@ -373,7 +372,7 @@ public final class EdgeStore implements AutoCloseable {
         readNeighborhoods(
                 new ByteReader(request.toByteArray()),
                 version,
-                /* isUrgent= */ false,
+                ReadPriority.NORMAL,
                 Integer.MAX_VALUE,
                 result -> callback.accept(
                         result == null

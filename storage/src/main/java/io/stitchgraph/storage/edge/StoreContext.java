@@ -31,6 +31,8 @@ final class StoreContext {
     final Executor readWorker;
     /** Reads the neighborhoods of checks, which must not wait for listings or for large searches. */
     final Executor searchWorker;
+    /** Reads at {@link ReadPriority#LOW}. */
+    final Executor largeSearchWorker;
     /** Searches repeats, which must not wait for reads. */
     final Executor repeatWorker;
     /** Foreground, because reads must sort whatever this worker has not sorted yet. */
@@ -64,6 +66,7 @@ final class StoreContext {
         mergePolicy = new MergePolicy(limits, /* isStage= */ false);
         readWorker = loop.createWorker(WorkerKind.FOREGROUND);
         searchWorker = loop.createWorker(WorkerKind.FOREGROUND);
+        largeSearchWorker = loop.createWorker(WorkerKind.BATCH);
         repeatWorker = loop.createWorker(WorkerKind.FOREGROUND);
         sortWorker = loop.createWorker(WorkerKind.FOREGROUND);
         flushWorker = loop.createWorker(WorkerKind.BACKGROUND);
@@ -91,6 +94,7 @@ final class StoreContext {
         Runnable awaitFlushWorker = () -> flushWorker.execute(() -> loop.execute(submitTask));
         Runnable awaitRepeatWorker = () -> repeatWorker.execute(() -> loop.execute(awaitFlushWorker));
         Runnable awaitSearchWorker = () -> searchWorker.execute(() -> loop.execute(awaitRepeatWorker));
-        readWorker.execute(() -> loop.execute(awaitSearchWorker));
+        Runnable awaitLargeSearchWorker = () -> largeSearchWorker.execute(() -> loop.execute(awaitSearchWorker));
+        readWorker.execute(() -> loop.execute(awaitLargeSearchWorker));
     }
 }

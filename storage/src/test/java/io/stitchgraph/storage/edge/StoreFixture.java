@@ -231,7 +231,7 @@ final class StoreFixture {
 
     private ByteReader readPages(ByteWriter requests, long version, int maxResultBytes) {
         ByteWriter pages = awaitResult(callback -> store.readNeighborhoods(
-                new ByteReader(requests.toByteArray()), version, true, maxResultBytes, callback));
+                new ByteReader(requests.toByteArray()), version, ReadPriority.URGENT, maxResultBytes, callback));
         return new ByteReader(pages.toByteArray());
     }
 

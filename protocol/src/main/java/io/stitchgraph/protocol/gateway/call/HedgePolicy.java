@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.storage.edge.ReadPriority;
 
 /** Decides how long a call waits before its next attempt, from the latency of earlier calls. Owned by the event loop. */
 public final class HedgePolicy {
@@ -59,7 +60,7 @@ public final class HedgePolicy {
         if (attemptCount == 0
                 && ((groupRequest instanceof GroupRequest.Scan scan && scan.listsMembers())
                         || (groupRequest instanceof NeighborhoodRequest request
-                                && request.isUrgent()
+                                && request.priority() == ReadPriority.URGENT
                                 && request.isShipped()))) {
             // A page, or a level of a search, waits for the slowest of many calls.
             return Math.min(SLOW_OPERATION_NANOS, lookupLatency.getHedgeNanos() + MEMBER_SCAN_NANOS);

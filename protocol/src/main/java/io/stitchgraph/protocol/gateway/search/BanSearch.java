@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the first banned node in breadth-first order, from roots that are not banned. It looks up only the nodes that the
- * {@link BanFilter} accepts.
+ * {@link BanFilter} accepts, and does so after each slice, because a level can be far larger than its part before the ban.
  *
- * <p>It can start before the version of the bans is known, beside the commit of a write. It then pauses at the first level with a
+ * <p>It can start before the version of the bans is known, beside the commit of a write. It then pauses at the first slice with a
  * node that may be banned, and starts early lookups, which the gateway later advances to that version without a call. The
  * result is the same as with a known version. Owned by the event loop.
  */
@@ -30,6 +30,9 @@ final class BanSearch {
     private long banVersion = UNKNOWN_VERSION;
     /** The nodes before this index are not banned at banVersion. */
     private int checkedCount;
+
+    /** The nodes before this index have not paused the search. */
+    private int filteredCount;
 
     private boolean isPaused;
     private IntList earlyCandidates = IntList.of();
@@ -63,23 +66,26 @@ final class BanSearch {
             testCandidates(candidates);
         } else if (levels.isOverLimit()) {
             traversal.failForLimit();
-        } else if (isLastLevel()) {
+        } else if (isExhausted()) {
             onResult.accept(GraphPath.createNotFound(traversal.getSkippedHubCount()));
         } else {
-            levels.visitLevel(traversal.limits.maxVisited(), this::advanceSearch);
+            levels.visitSlice(traversal.limits.maxVisited(), this::advanceSearch);
         }
     }
 
-    private boolean isLastLevel() {
-        return levels.isOverLimit() || levels.getFrontierSize() == 0 || levels.getDepth() == traversal.limits.maxHops();
+    private boolean isExhausted() {
+        return levels.isOverLimit()
+                || (!levels.hasNextSlice()
+                        && (levels.getFrontierSize() == 0 || levels.getDepth() == traversal.limits.maxHops()));
     }
 
     private void advanceEarly() {
         boolean usesFilter = filter.isCurrent();
-        int frontierStart = Math.max(checkedCount, levels.getFrontierStart());
-        if (!isLastLevel()
-                && (!usesFilter || listCandidates(frontierStart, usesFilter).isEmpty())) {
-            levels.visitLevel(traversal.limits.maxVisited(), this::advanceSearch);
+        int sliceStart = Math.max(checkedCount, filteredCount);
+        filteredCount = nodes.getCount();
+        if (!isExhausted()
+                && (!usesFilter || listCandidates(sliceStart, usesFilter).isEmpty())) {
+            levels.visitSlice(traversal.limits.maxVisited(), this::advanceSearch);
             return;
         }
         isPaused = true;

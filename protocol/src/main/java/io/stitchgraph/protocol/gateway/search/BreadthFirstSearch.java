@@ -35,7 +35,7 @@ final class BreadthFirstSearch {
 
     // The level in progress.
     private int maxNodeCount;
-    private Runnable onLevelEnd = () -> {};
+    private Runnable onSliceEnd = () -> {};
     private @Nullable NeighborhoodSlice slice;
     private int sliceStart;
     private int parent;
@@ -76,14 +76,32 @@ final class BreadthFirstSearch {
         return nodes.getCount() > maxNodeCount;
     }
 
+    /** Returns true if {@link #visitSlice} has left nodes of the level before the frontier to expand. */
+    boolean hasNextSlice() {
+        return parent < frontierStart && !isOverLimit();
+    }
+
     /** Visits the next level, until more than maxVisited nodes besides the roots are reached. The frontier must not be empty. */
     void visitLevel(int maxVisited, Runnable onEnd) {
+        visitSlice(maxVisited, () -> {
+            if (hasNextSlice()) {
+                visitLevel(maxVisited, onEnd);
+            } else {
+                onEnd.run();
+            }
+        });
+    }
+
+    /** Like {@link #visitLevel}, but ends after one slice, and continues the level that the last call has left. */
+    void visitSlice(int maxVisited, Runnable onEnd) {
+        if (!hasNextSlice()) {
+            depth++;
+            previousFrontierStart = frontierStart;
+            parent = frontierStart;
+            frontierStart = nodes.getCount();
+        }
         maxNodeCount = rootCount + maxVisited;
-        onLevelEnd = onEnd;
-        depth++;
-        previousFrontierStart = frontierStart;
-        parent = frontierStart;
-        frontierStart = nodes.getCount();
+        onSliceEnd = onEnd;
         readSlice();
     }
 
@@ -100,8 +118,8 @@ final class BreadthFirstSearch {
     }
 
     private void readSlice() {
-        traversal.scheduleSlice(frontierStart - parent, (count, isUrgent, onEnd) -> {
-            var newSlice = new NeighborhoodSlice(traversal, count, getMaxDegree(), isUrgent, _ -> {
+        traversal.scheduleSlice(frontierStart - parent, (count, priority, onEnd) -> {
+            var newSlice = new NeighborhoodSlice(traversal, count, getMaxDegree(), priority, _ -> {
                 onEnd.run();
                 expandSlice();
             });
@@ -129,14 +147,9 @@ final class BreadthFirstSearch {
                 return;
             }
         }
-        if (!reserveMemory()) {
-            return;
-        }
-        if (parent < frontierStart && !isOverLimit()) {
-            readSlice();
-        } else {
+        if (reserveMemory()) {
             slice = null;
-            onLevelEnd.run();
+            onSliceEnd.run();
         }
     }
 
@@ -168,8 +181,8 @@ final class BreadthFirstSearch {
     }
 
     private void readNextPage(byte[] position) {
-        traversal.scheduleSlice(BulkQueue.SLICE_COST, (_, isUrgent, onEnd) -> {
-            var nextPage = new NeighborhoodSlice(traversal, 1, Neighborhood.NO_MAX_DEGREE, isUrgent, result -> {
+        traversal.scheduleSlice(BulkQueue.SLICE_COST, (_, priority, onEnd) -> {
+            var nextPage = new NeighborhoodSlice(traversal, 1, Neighborhood.NO_MAX_DEGREE, priority, result -> {
                 onEnd.run();
                 if (expandPage(result.getNeighborhood(0))) {
                     expandSlice();

@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.storage.edge.Neighborhood;
+import io.stitchgraph.storage.edge.ReadPriority;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -73,7 +74,7 @@ final class GraphRead<T> extends Request<T> implements GraphReader {
                         .startItem(
                                 services.gateway().context().partitioner().hashKey(key),
                                 at.version(),
-                                /* isUrgent= */ false,
+                                ReadPriority.NORMAL,
                                 listener,
                                 0));
     }

@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.storage.edge.Neighborhood;
+import io.stitchgraph.storage.edge.ReadPriority;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,24 +30,24 @@ final class NeighborhoodReads {
     private final class Batch extends ItemBatch<Listener> {
         final int shardId;
         final long version;
-        final boolean isUrgent;
+        final ReadPriority priority;
         final ByteWriter requests = new ByteWriter(128);
         /** The offset of each item in requests. */
         final IntArrayList offsets = new IntArrayList();
 
         int answeredCount;
 
-        Batch(int shardId, long version, boolean isUrgent) {
+        Batch(int shardId, long version, ReadPriority priority) {
             this.shardId = shardId;
             this.version = version;
-            this.isUrgent = isUrgent;
+            this.priority = priority;
         }
 
         void sendUnansweredItems() {
             int offset = offsets.getInt(answeredCount);
             var unanswered = new Bytes(requests.getArray(), offset, requests.getLength() - offset);
             dispatcher.startCall(
-                    shardId, new NeighborhoodRequest(version, isUrgent, versions.isShipped(version), unanswered), this);
+                    shardId, new NeighborhoodRequest(version, priority, versions.isShipped(version), unanswered), this);
         }
 
         @Override
@@ -87,18 +88,18 @@ final class NeighborhoodReads {
     }
 
     /** Adds an item for the key with keyHash. The caller must write one {@link Neighborhood#writeRequest} to the result. */
-    ByteWriter startItem(long keyHash, long version, boolean isUrgent, Listener listener, int index) {
-        Batch batch = openBatch(context.partitioner().getShard(keyHash), version, isUrgent);
+    ByteWriter startItem(long keyHash, long version, ReadPriority priority, Listener listener, int index) {
+        Batch batch = openBatch(context.partitioner().getShard(keyHash), version, priority);
         batch.addItem(listener, index);
         batch.offsets.add(batch.requests.getLength());
         return batch.requests;
     }
 
-    private Batch openBatch(int shardId, long version, boolean isUrgent) {
+    private Batch openBatch(int shardId, long version, ReadPriority priority) {
         List<Batch> batches = unsentBatchesByShard.get(shardId);
         for (int index = batches.size() - 1; index >= 0; index--) {
             Batch batch = batches.get(index);
-            if (batch.version == version && batch.isUrgent == isUrgent && batch.owners.size() < MAX_BATCH_ITEMS) {
+            if (batch.version == version && batch.priority == priority && batch.owners.size() < MAX_BATCH_ITEMS) {
                 return batch;
             }
         }
@@ -106,7 +107,7 @@ final class NeighborhoodReads {
             unsentShardIds.add(shardId);
             flush.runSoon();
         }
-        batches.add(new Batch(shardId, version, isUrgent));
+        batches.add(new Batch(shardId, version, priority));
         return batches.getLast();
     }
 

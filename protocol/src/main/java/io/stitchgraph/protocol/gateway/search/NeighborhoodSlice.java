@@ -4,6 +4,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.storage.edge.Neighborhood;
+import io.stitchgraph.storage.edge.ReadPriority;
 import java.util.function.Consumer;
 
 /** Collects the neighborhoods of some nodes, which arrive in any order. Owned by the event loop. */
@@ -11,7 +12,7 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
     private static final byte[] FIRST_POSITION = {};
 
     private final Traversal traversal;
-    private final boolean isUrgent;
+    private final ReadPriority priority;
     private final long maxDegree;
     private final Consumer<NeighborhoodSlice> onComplete;
     private final byte[][] keys;
@@ -21,9 +22,13 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
 
     /** onComplete runs once count reads have been started and answered, which can be within the last start. */
     NeighborhoodSlice(
-            Traversal traversal, int count, long maxDegree, boolean isUrgent, Consumer<NeighborhoodSlice> onComplete) {
+            Traversal traversal,
+            int count,
+            long maxDegree,
+            ReadPriority priority,
+            Consumer<NeighborhoodSlice> onComplete) {
         this.traversal = traversal;
-        this.isUrgent = isUrgent;
+        this.priority = priority;
         this.maxDegree = maxDegree;
         this.onComplete = onComplete;
         keys = new byte[count][];
@@ -53,7 +58,7 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
             return;
         }
         ByteWriter requests =
-                traversal.services.neighborhoods().startItem(keyHash, traversal.version, isUrgent, this, index);
+                traversal.services.neighborhoods().startItem(keyHash, traversal.version, priority, this, index);
         Neighborhood.writeRequest(key, maxDegree, pageBytes, position, requests);
     }
 

@@ -13,4 +13,5 @@ record SearchServices(
         EdgeVersions edgeVersions,
         BanFilter banFilter,
         HubCache hubs,
+        ReadWindow readWindow,
         SearchMemory memory) {}

@@ -40,6 +40,7 @@ public final class Searches {
                 edgeVersions,
                 new BanFilter(context, gateway.dispatcher()),
                 new HubCache(edgeVersions, budget.getSearchCacheBytes() / context.gatewayCount()),
+                new ReadWindow(context),
                 new SearchMemory(budget.getSearchBytes() / context.gatewayCount()));
         checkSearches = new Admission(context, "searches of checks");
         pathReads = new Admission(context, "searches");

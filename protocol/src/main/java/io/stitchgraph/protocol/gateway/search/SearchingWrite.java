@@ -43,13 +43,14 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
     /** The search from one key, at one version of the edges. */
     private final class KeySearch extends Request<GraphPath> {
         final SearchMemory.Share memory = services.memory().new Share();
+        final Traversal traversal;
         final BanSearch search;
         final int position;
 
         KeySearch(int position, long edgeVersion, OwnEdges addedEdges, Callback<GraphPath> onOutcome) {
             super(onOutcome);
             this.position = position;
-            var traversal =
+            traversal =
                     new Traversal(services, this, memory, query.limits(), edgeVersion, addedEdges, /* isCheck= */ true);
             search = new BanSearch(traversal, List.of(checkKeys.get(position)), this::completeWithNote);
         }
@@ -74,6 +75,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         @Override
         public void handleDone() {
             memory.release();
+            traversal.releaseWindow();
         }
     }
 

@@ -85,8 +85,8 @@ final class TargetSearch {
         } else if (getOtherSide(side).getDepth() == 0 || maxDegree == SearchLimits.NO_MAX_DEGREE) {
             joinPaths(side, meetings.getInt(0));
         } else {
-            traversal.scheduleSlice(meetings.size(), (count, isUrgent, onEnd) -> {
-                var degrees = new NeighborhoodSlice(traversal, count, maxDegree, isUrgent, result -> {
+            traversal.scheduleSlice(meetings.size(), (count, priority, onEnd) -> {
+                var degrees = new NeighborhoodSlice(traversal, count, maxDegree, priority, result -> {
                     onEnd.run();
                     handleDegrees(side, meetings, result);
                 });

@@ -11,6 +11,7 @@ import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import io.stitchgraph.storage.edge.NeighborEntry;
 import io.stitchgraph.storage.edge.Neighborhood;
+import io.stitchgraph.storage.edge.ReadPriority;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -18,12 +19,16 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The graph that one search sees, and its access to the shards. The search of a check reads at once, up to a budget. All
- * other work passes the gateway's {@link BulkQueue} in slices, so that it yields to checks. Owned by the event loop.
+ * The graph that one search sees, and its access to the shards. The search of a check reads at once while it is small, and
+ * then passes the gateway's {@link ReadWindow}. All other work passes its {@link BulkQueue}, so that it yields to checks.
+ * Owned by the event loop.
  */
 final class Traversal {
-    /** The reads of a check's search that take precedence, which is the default of its maxVisited. */
-    private static final int MAX_URGENT_READS = 10_000;
+    /** The search of a check is large from the first level that would take it beyond this many reads. */
+    private static final int MAX_URGENT_READS = 128;
+
+    /** A slice has half as many nodes as all before it, which bounds both the round trips and the reads beyond a ban. */
+    private static final int MIN_SLICE_NODES = 64;
 
     /** Further reads are calls even to this server, so that a large search yields its loop. */
     private static final int MAX_LOCAL_READS = 256;
@@ -35,7 +40,7 @@ final class Traversal {
 
     /** Reads the next count of some nodes, and runs onEnd when all results have arrived. */
     interface SliceReader {
-        void readSlice(int count, boolean isUrgent, Runnable onEnd);
+        void readSlice(int count, ReadPriority priority, Runnable onEnd);
     }
 
     final SearchServices services;
@@ -46,7 +51,9 @@ final class Traversal {
 
     private final SearchMemory.Share memory;
     private final Set<ByteBuffer> skippedHubs = new HashSet<>();
-    private int urgentReadCount;
+    private final boolean isCheck;
+    private ReadWindow.@Nullable Share windowShare;
+    private long readCount;
     private int localReadCount;
 
     /** The owner of request releases memory when request ends. */
@@ -64,26 +71,45 @@ final class Traversal {
         this.limits = limits;
         this.version = version;
         this.ownEdges = ownEdges;
-        urgentReadCount = isCheck ? MAX_URGENT_READS : 0;
+        this.isCheck = isCheck;
     }
 
     /** Passes reader a slice of at most remainingCount nodes, now or later. */
     void scheduleSlice(int remainingCount, SliceReader reader) {
         Services gateway = services.gateway();
-        if (urgentReadCount > 0) {
-            int count = Math.min(remainingCount, MAX_SLICE_NODES);
-            urgentReadCount -= count;
-            reader.readSlice(count, /* isUrgent= */ true, () -> {});
+        if (isCheck && windowShare == null && readCount + remainingCount <= MAX_URGENT_READS) {
+            readCount += remainingCount;
+            reader.readSlice(remainingCount, ReadPriority.URGENT, () -> {});
+        } else if (isCheck) {
+            if (windowShare == null) {
+                windowShare = services.readWindow().new Share(request);
+            }
+            int count = takeSlice(remainingCount, /* isBesideChecks= */ true);
+            windowShare.submitSlice(count, onEnd -> reader.readSlice(count, ReadPriority.LOW, onEnd));
         } else if (remainingCount < BulkQueue.SLICE_COST && !gateway.checks().isActive()) {
-            reader.readSlice(remainingCount, /* isUrgent= */ false, () -> {});
+            readCount += remainingCount;
+            reader.readSlice(remainingCount, ReadPriority.NORMAL, () -> {});
         } else {
             gateway.bulkReads().submitSlice(request, SLICE_PROGRESS, onEnd -> {
-                int count = Math.min(
-                        remainingCount, gateway.checks().isActive() ? 2 * BulkQueue.SLICE_COST : MAX_SLICE_NODES);
-                reader.readSlice(count, /* isUrgent= */ false, onEnd);
+                int count = takeSlice(remainingCount, gateway.checks().isActive());
+                reader.readSlice(count, ReadPriority.NORMAL, onEnd);
                 return Math.max(count, Admission.REQUEST_COST);
             });
         }
+    }
+
+    /** The search of a check must call this when its request ends. */
+    void releaseWindow() {
+        if (windowShare != null) {
+            windowShare.release();
+        }
+    }
+
+    private int takeSlice(int remainingCount, boolean isBesideChecks) {
+        int maxCount = isBesideChecks ? 2 * BulkQueue.SLICE_COST : MAX_SLICE_NODES;
+        int count = Math.min(remainingCount, Math.clamp(readCount / 2, MIN_SLICE_NODES, maxCount));
+        readCount += count;
+        return count;
     }
 
     /** Returns the first page of a node from the cache of a replica on this server, or null. */

@@ -11,6 +11,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.Neighborhood;
+import io.stitchgraph.storage.edge.ReadPriority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -66,11 +67,7 @@ final class BareNodeScan {
         candidates.forEach(
                 node -> Neighborhood.writeRequest(node.key(), /* maxDegree= */ 0, /* pageBytes= */ 0, START, requests));
         edgeStore.readNeighborhoods(
-                new ByteReader(requests.toByteArray()),
-                version,
-                /* isUrgent= */ false,
-                Integer.MAX_VALUE,
-                results -> {
+                new ByteReader(requests.toByteArray()), version, ReadPriority.NORMAL, Integer.MAX_VALUE, results -> {
                     if (results == null) {
                         callback.accept(null);
                         return;

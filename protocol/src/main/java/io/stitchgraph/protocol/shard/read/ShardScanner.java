@@ -28,6 +28,7 @@ import io.stitchgraph.protocol.shard.shipping.EdgeReadBarrier;
 import io.stitchgraph.protocol.shard.shipping.UnshippedEdges;
 import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import io.stitchgraph.storage.edge.EdgeStore;
+import io.stitchgraph.storage.edge.ReadPriority;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -105,10 +106,10 @@ public final class ShardScanner {
         }
     }
 
-    /** Only checks are answered on the loop, because a large search must yield it. */
+    /** Only small searches are answered on the loop, because a large one must yield it. */
     private void readNeighborhoods(Caller caller, NeighborhoodRequest request) {
         EdgeStore store = log.getEdgeStore();
-        ByteWriter cached = request.isUrgent()
+        ByteWriter cached = request.priority() == ReadPriority.URGENT
                 ? store.findCachedNeighborhoods(
                         request.requests().openReader(), request.version(), MAX_NEIGHBORHOOD_BYTES)
                 : null;
@@ -119,7 +120,7 @@ public final class ShardScanner {
         store.readNeighborhoods(
                 request.requests().openReader(),
                 request.version(),
-                request.isUrgent(),
+                request.priority(),
                 MAX_NEIGHBORHOOD_BYTES,
                 result -> sendPayload(caller, result == null ? null : Bytes.wrap(result)));
     }
