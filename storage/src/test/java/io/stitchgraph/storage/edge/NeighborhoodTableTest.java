@@ -23,7 +23,6 @@ class NeighborhoodTableTest {
                 byte[] entries = createEntries(index);
                 table.addRecord(
                         new byte[] {(byte) index}, index, 1, 1, new ByteWriter().writeRaw(entries, 0, entries.length));
-                Thread.yield();
             }
         });
         try {
