@@ -166,6 +166,13 @@ groups:
         annotations:
           summary: "A restore has refused all checks for 30 minutes; restore in /v1/status says what is missing."
 
+      - alert: StitchgraphStandbyLagging
+        expr: min by (job) (stitchgraph_replication_lag_millis) > 30000
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The standby is over 30 s behind its source; check that 'stitchgraph replicate' runs and reaches both."
+
       - alert: StitchgraphFileDamaged
         # Damage that is found at a start precedes the first scrape, so the counter need not rise.
         expr: >-

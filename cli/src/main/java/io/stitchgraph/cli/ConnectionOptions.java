@@ -53,6 +53,22 @@ public final class ConnectionOptions {
     /** All clients of one command call the same cluster. */
     private ClusterBinding clusterBinding = new ClusterBinding();
 
+    /** Returns the options of a command that calls several clusters, and so names them with options of its own. */
+    public static ConnectionOptions create(
+            CommandSpec command,
+            List<URI> urls,
+            @Nullable Path tokenFile,
+            @Nullable Path caFile,
+            boolean allowsClearTextToken) {
+        var options = new ConnectionOptions();
+        options.command = command;
+        options.urls = urls;
+        options.tokenFile = tokenFile;
+        options.caFile = caFile;
+        options.allowsClearTextToken = allowsClearTextToken;
+        return options;
+    }
+
     /** Makes the clients that are created from now on call only the cluster with clusterId. */
     public void bindToCluster(String clusterId) {
         clusterBinding = new ClusterBinding(clusterId);

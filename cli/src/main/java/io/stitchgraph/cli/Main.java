@@ -3,6 +3,7 @@ package io.stitchgraph.cli;
 import io.stitchgraph.cli.cluster.ClusterCommand;
 import io.stitchgraph.cli.cluster.ServerCommand;
 import io.stitchgraph.cli.importer.ImportCommand;
+import io.stitchgraph.cli.importer.ReplicateCommand;
 import io.stitchgraph.cli.query.AuditCommand;
 import io.stitchgraph.cli.query.BanCommand;
 import io.stitchgraph.cli.query.BansCommand;
@@ -95,6 +96,7 @@ public final class Main {
                 ServerCommand.class,
                 ImportCommand.class,
                 ExportCommand.class,
+                ReplicateCommand.class,
                 ConnectedCommand.class,
                 ComponentCommand.class,
                 MembersCommand.class,

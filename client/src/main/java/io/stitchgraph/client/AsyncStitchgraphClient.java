@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -251,6 +252,53 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return openStream(appendReadMode("/v1/export?shard=" + shardId, mode), ExportReader::new);
     }
 
+    public CompletableFuture<ExportReader> openIncrement(
+            long afterVersion, @Nullable Integer shardId, IncrementPart part, ReadMode mode) {
+        String target = "/v1/export?afterVersion=" + afterVersion + "&part="
+                + part.name().toLowerCase(Locale.ROOT) + (shardId == null ? "" : "&shard=" + shardId);
+        return openStream(appendReadMode(target, mode), ExportReader::new);
+    }
+
+    public AsyncStitchgraphClient withImport(long importId, LongSupplier requiredVersion) {
+        return new AsyncStitchgraphClient(
+                transport, settings.withRequiredVersion(requiredVersion).withImportId(importId), allowPlaceholders);
+    }
+
+    public CompletableFuture<ReplicationStatus> readReplication() {
+        return sendGet(() -> "/v1/replication", ReplicationStatus::decode);
+    }
+
+    public CompletableFuture<ReplicationStatus> beginIncrement(
+            long importId, IncrementRecord.Start start, boolean isStandby, long readTimeMillis) {
+        return postImportStep("/v1/replication/begin", json -> {
+            json.writeNumberField("importId", importId);
+            json.writeStringField("clusterId", start.clusterId());
+            json.writeNumberField("afterVersion", start.afterVersion());
+            json.writeNumberField("version", start.version());
+            json.writeBooleanField("standby", isStandby);
+            json.writeNumberField("readTimeMillis", readTimeMillis);
+        });
+    }
+
+    public CompletableFuture<ReplicationStatus> finishIncrement(
+            long importId, boolean continues, long sourceOldestVersion) {
+        return postImportStep("/v1/replication/finish", json -> {
+            json.writeNumberField("importId", importId);
+            json.writeBooleanField("continues", continues);
+            json.writeNumberField("sourceOldestVersion", sourceOldestVersion);
+        });
+    }
+
+    public CompletableFuture<ReplicationStatus> promoteCluster(boolean isForced) {
+        return postImportStep("/v1/admin/promote", json -> json.writeBooleanField("force", isForced));
+    }
+
+    private CompletableFuture<ReplicationStatus> postImportStep(String target, RequestEncoder.FieldWriter fields) {
+        return send(
+                Request.createPost(Kind.IDEMPOTENT_WRITE, target, RequestEncoder.encodeObject(fields)),
+                ReplicationStatus::decode);
+    }
+
     public CompletableFuture<ExportReader> openShardSalvage(int shardId, ReadMode mode) {
         return openStream(appendReadMode("/v1/export?content=salvage&shard=" + shardId, mode), ExportReader::new);
     }
@@ -317,14 +365,20 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
     }
 
     public CompletableFuture<Long> addBlocks(String secret, List<String> hashes) {
+        return changeBlocks("/v1/restore/add-blocks", secret, hashes);
+    }
+
+    public CompletableFuture<Long> removeBlocks(String secret, List<String> hashes) {
+        return changeBlocks("/v1/replication/remove-blocks", secret, hashes);
+    }
+
+    private CompletableFuture<Long> changeBlocks(String target, String secret, List<String> hashes) {
         byte[] body = RequestEncoder.encodeObject(json -> {
             json.writeStringField("secret", secret);
             RequestEncoder.writeStrings(json, "blocks", hashes);
             json.writeStringField("requestId", UUID.randomUUID().toString());
         });
-        return send(
-                Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/restore/add-blocks", body),
-                json -> json.getLong("version"));
+        return send(Request.createPost(Kind.IDEMPOTENT_WRITE, target, body), json -> json.getLong("version"));
     }
 
     public CompletableFuture<Page<BanEvent>> readBanPage(String node, int limit, ReadMode mode) {

@@ -5,7 +5,7 @@ import java.io.InputStream;
 /** Each node of an export with its component. */
 public final class ComponentExportReader extends ExportIterator<NodeComponent> {
     ComponentExportReader(InputStream stream) {
-        super(stream, "node");
+        super(stream, "node", /* isFile= */ false);
     }
 
     /** Returns the number of nodes read so far. */

@@ -18,15 +18,18 @@ public abstract sealed class ExportIterator<T> implements Iterator<T>, AutoClose
         permits ExportReader, ComponentExportReader {
     private final InputStream stream;
     private final String itemName;
+    private final boolean isFile;
     private @Nullable JsonParser parser;
     private @Nullable T nextRecord;
     private @Nullable StitchgraphException failure;
     private @Nullable ExportOrigin origin;
     private long itemCount;
+    private long recordCount;
     private long version = -1;
 
-    /** itemName is what the last line counts: edge or node. */
-    ExportIterator(InputStream stream, String itemName) {
+    /** itemName is what the last line counts: edge or node. A file must end after its last line. */
+    ExportIterator(InputStream stream, String itemName, boolean isFile) {
+        this.isFile = isFile;
         this.stream = stream;
         this.itemName = itemName;
     }
@@ -77,6 +80,11 @@ public abstract sealed class ExportIterator<T> implements Iterator<T>, AutoClose
         return origin;
     }
 
+    /** Returns the number of records read so far. */
+    public long getRecordCount() {
+        return recordCount;
+    }
+
     long getItemCount() {
         return itemCount;
     }
@@ -103,10 +111,16 @@ public abstract sealed class ExportIterator<T> implements Iterator<T>, AutoClose
             throw createIncompleteError(line.getObject("error").getString("message"), null);
         } else if (!line.hasValue("end")) {
             nextRecord = decodeRecord(line);
+            recordCount++;
             itemCount += isCounted(nextRecord) ? 1 : 0;
         } else if (line.getLong(itemName + "Count") != itemCount) {
             throw createIncompleteError(
                     "the last line has " + itemName + "Count=" + line.getLong(itemName + "Count"), null);
+        } else if (line.hasValue("recordCount") && line.getLong("recordCount") != recordCount) {
+            throw createIncompleteError(
+                    "it has " + recordCount + " lines, but recordCount=" + line.getLong("recordCount"), null);
+        } else if (isFile && parser.nextToken() != null) {
+            throw new StitchgraphException(ErrorCode.INVALID_RESPONSE, "the export's last line is followed by another");
         } else {
             if (line.hasValue("clusterId")) {
                 origin = new ExportOrigin(

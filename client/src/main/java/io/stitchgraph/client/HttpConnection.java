@@ -110,6 +110,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (requiredVersion != null) {
             message.headers().add("stitchgraph-required-version", requiredVersion.getAsLong());
         }
+        if (call.settings.importId() != 0) {
+            message.headers().add("stitchgraph-import-id", call.settings.importId());
+        }
         if (request.method().equals(HttpMethod.POST)) {
             message.headers()
                     .add(

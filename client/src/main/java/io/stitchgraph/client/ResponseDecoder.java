@@ -88,6 +88,31 @@ final class ResponseDecoder {
     }
 
     static ExportRecord decodeExportRecord(JsonObject json) {
+        if (json.hasValue("source")) {
+            return decodeEdge(json);
+        }
+        if (json.hasValue("increment")) {
+            return new IncrementRecord.Start(
+                    json.getString("clusterId"),
+                    json.getLong("afterVersion"),
+                    json.getLong("version"),
+                    !json.hasValue("part")
+                            ? IncrementPart.ALL
+                            : json.getString("part").equals("head") ? IncrementPart.HEAD : IncrementPart.TAIL);
+        }
+        if (json.hasValue("removedNode")) {
+            return new IncrementRecord.RemovedNode(json.getString("removedNode"), json.getLong("version"));
+        }
+        if (json.hasValue("removedEdge")) {
+            JsonObject edge = json.getObject("removedEdge");
+            return new IncrementRecord.RemovedEdge(
+                    new Edge(edge.getString("source"), edge.getString("target"), edge.getString("type")),
+                    json.getLong("version"));
+        }
+        if (json.hasValue("unblock")) {
+            return new IncrementRecord.Unblock(
+                    json.getString("unblock"), json.getString("secret"), json.getLong("version"));
+        }
         if (json.hasValue("block")) {
             return new Block(json.getString("block"), json.getString("secret"), json.getLong("version"));
         }

@@ -285,6 +285,56 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.openShardExport(shardId, mode));
     }
 
+    /**
+     * Streams what has changed since afterVersion, on one shard or with null on all. The first record is an {@link
+     * IncrementRecord.Start}. mode is fresh or pinned. The caller closes the reader.
+     */
+    public ExportReader openIncrement(long afterVersion, @Nullable Integer shardId, IncrementPart part, ReadMode mode) {
+        return transport.await(() -> async.openIncrement(afterVersion, shardId, part, mode));
+    }
+
+    /** Returns which version of another cluster this one is a copy of. */
+    public ReplicationStatus readReplication() {
+        return transport.await(async::readReplication);
+    }
+
+    /**
+     * Precedes the first write of an increment, and makes the cluster refuse all but those of {@link #withImport}. Needs the
+     * admin role.
+     *
+     * @param importId a random number from 1 to 2^53 - 1
+     * @param isStandby true if the cluster stays read-only until its promotion
+     * @param readTimeMillis a {@link ReplicationStatus#timeMillis} from before start's version was read as a fresh one, or 0
+     */
+    public ReplicationStatus beginIncrement(
+            long importId, IncrementRecord.Start start, boolean isStandby, long readTimeMillis) {
+        return transport.await(() -> async.beginIncrement(importId, start, isStandby, readTimeMillis));
+    }
+
+    /** Like {@link #withRequiredVersion}, for the writes of an increment. They fail with FAILED_PRECONDITION once it has ended. */
+    public StitchgraphClient withImport(long importId, LongSupplier requiredVersion) {
+        return new StitchgraphClient(transport, async.withImport(importId, requiredVersion));
+    }
+
+    /** Ends up to 10,000 blocks that an increment names. Returns a version without them. Needs the admin role. */
+    public long removeBlocks(String secret, List<String> hashes) {
+        return transport.await(() -> async.removeBlocks(secret, hashes));
+    }
+
+    /**
+     * States that an increment is stored. It has applied if the result has its version as sourceVersion.
+     *
+     * @param continues true if the cluster stays read-only for a further increment
+     */
+    public ReplicationStatus finishIncrement(long importId, boolean continues, long sourceOldestVersion) {
+        return transport.await(() -> async.finishIncrement(importId, continues, sourceOldestVersion));
+    }
+
+    /** Makes a standby an ordinary cluster. Unless isForced, its first copy must be complete. Needs the admin role. */
+    public ReplicationStatus promoteCluster(boolean isForced) {
+        return transport.await(() -> async.promoteCluster(isForced));
+    }
+
     /** Streams every edge and ban that a suspended shard still has. They are no version of the graph, so mode does not limit them. */
     public ExportReader openShardSalvage(int shardId, ReadMode mode) {
         return transport.await(() -> async.openShardSalvage(shardId, mode));

@@ -38,6 +38,7 @@ import io.stitchgraph.http.call.TaskBatcher;
 import io.stitchgraph.http.call.ThreadContext;
 import io.stitchgraph.http.endpoint.ClusterIdentity;
 import io.stitchgraph.http.endpoint.GraphEndpoints;
+import io.stitchgraph.http.endpoint.ImportEndpoints;
 import io.stitchgraph.http.endpoint.OperationEndpoints;
 import io.stitchgraph.http.endpoint.OperatorEndpoints;
 import io.stitchgraph.http.endpoint.RestoreEndpoints;
@@ -149,6 +150,7 @@ public final class HttpServer implements AutoCloseable {
         router = new Router(
                 new GraphEndpoints(service, calls, options.cluster()),
                 new RestoreEndpoints(service),
+                new ImportEndpoints(service.getImports(), options.cluster()),
                 new OperationEndpoints(service.getOperations(), validator),
                 new OperatorEndpoints(
                         service,

@@ -317,6 +317,14 @@ paths:
           in: query
           description: "`salvage` needs `shard`, and streams every edge and ban of that shard that a suspended cluster still has, whatever its version."
           schema: { type: string, enum: [graph, components, salvage], default: graph }
+        - name: afterVersion
+          in: query
+          description: Streams an increment, which has only what has changed since this version. It needs content=graph.
+          schema: { $ref: "#/components/schemas/Version" }
+        - name: part
+          in: query
+          description: With afterVersion, the head has the removals, blocks and ban changes, and the tail has the new edges and bare nodes.
+          schema: { type: string, enum: [all, head, tail] }
         - $ref: "#/components/parameters/shard"
         - $ref: "#/components/parameters/version"
         - $ref: "#/components/parameters/timeoutMillis"
@@ -621,6 +629,100 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/RestoreResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/replication:
+    get:
+      operationId: readReplication
+      summary: Returns which version of another cluster this one is a copy of.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Replication" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/replication/begin:
+    post:
+      operationId: beginIncrement
+      summary: Begins an increment. Until it is finished, the cluster takes only the writes whose header Stitchgraph-Import-Id has importId.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/IncrementBegin" }
+            example: { importId: 7, clusterId: source1, afterVersion: 0, version: 25, standby: true }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Replication" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/replication/remove-blocks:
+    post:
+      operationId: removeBlocks
+      summary: Ends blocks that an increment names by their hashes.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/RestoreBlocks" }
+            example: { secret: 2c26b46b68ffc68ff99b453c1d304134, blocks: [9f86d081884c7d659a2feaa0c55ad016] }
+      responses:
+        "202":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Operation" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/replication/finish:
+    post:
+      operationId: finishIncrement
+      summary: States that every line of an increment is stored. It has applied if the result has that sourceVersion.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/IncrementFinish" }
+            example: { importId: 7 }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Replication" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/admin/promote:
+    post:
+      operationId: promoteCluster
+      summary: Makes a standby an ordinary cluster. Any other cluster stays as it is.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: false
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Promotion" }
+            example: { force: false }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Replication" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/admin/servers:
@@ -1213,6 +1315,10 @@ components:
         - $ref: "#/components/schemas/NodeComponent"
         - $ref: "#/components/schemas/BareNode"
         - $ref: "#/components/schemas/Block"
+        - $ref: "#/components/schemas/IncrementStart"
+        - $ref: "#/components/schemas/RemovedNode"
+        - $ref: "#/components/schemas/RemovedEdge"
+        - $ref: "#/components/schemas/RemovedBlock"
         - $ref: "#/components/schemas/ExportEnd"
     BareNode:
       type: object
@@ -1253,6 +1359,8 @@ components:
         edgeCount: { $ref: "#/components/schemas/Count" }
         clusterId: { type: string }
         blockCount: { $ref: "#/components/schemas/Count", description: Absent if it is 0. }
+        afterVersion: { $ref: "#/components/schemas/Version", description: Only in an increment. }
+        recordCount: { $ref: "#/components/schemas/Count", description: "In an increment, the number of lines before this one." }
         shard: { type: integer, description: Absent if the export has all shards. }
         shardCount: { type: integer }
     NodeWrite:
@@ -1455,6 +1563,73 @@ components:
         clusterId: { type: string, pattern: "^[a-z0-9]{1,64}$" }
         shard: { type: integer, minimum: 0 }
         shardCount: { type: integer, minimum: 1, maximum: 4096 }
+    IncrementStart:
+      type: object
+      description: The first line of an increment.
+      required: [increment, afterVersion, version, clusterId]
+      properties:
+        increment: { type: boolean }
+        afterVersion: { $ref: "#/components/schemas/Version" }
+        version: { $ref: "#/components/schemas/Version" }
+        clusterId: { type: string }
+        part: { type: string, enum: [head, tail] }
+    RemovedNode:
+      type: object
+      required: [removedNode, version]
+      properties:
+        removedNode: { $ref: "#/components/schemas/Key" }
+        version: { $ref: "#/components/schemas/Version" }
+    RemovedEdge:
+      type: object
+      required: [removedEdge, version]
+      properties:
+        removedEdge: { $ref: "#/components/schemas/Edge" }
+        version: { $ref: "#/components/schemas/Version" }
+    RemovedBlock:
+      type: object
+      required: [unblock, secret, version]
+      properties:
+        unblock: { $ref: "#/components/schemas/BlockHash" }
+        secret: { $ref: "#/components/schemas/BlockHash" }
+        version: { $ref: "#/components/schemas/Version" }
+    IncrementBegin:
+      type: object
+      additionalProperties: false
+      required: [importId, clusterId, afterVersion, version]
+      properties:
+        importId: { $ref: "#/components/schemas/Count", description: A random number from 1 to 2^53 - 1. }
+        clusterId: { type: string, description: The source. }
+        afterVersion: { $ref: "#/components/schemas/Version" }
+        version: { $ref: "#/components/schemas/Version" }
+        standby: { type: boolean, description: The cluster stays read-only until its promotion. }
+        readTimeMillis: { $ref: "#/components/schemas/Count", description: A timeMillis of this cluster from before version was read as a fresh one. }
+    IncrementFinish:
+      type: object
+      additionalProperties: false
+      required: [importId]
+      properties:
+        importId: { $ref: "#/components/schemas/Count" }
+        continues: { type: boolean, description: The cluster stays read-only for a further increment. }
+        sourceOldestVersion: { $ref: "#/components/schemas/Version" }
+    Promotion:
+      type: object
+      additionalProperties: false
+      properties:
+        force: { type: boolean, description: Also promotes a standby whose first copy is incomplete. }
+    Replication:
+      type: object
+      required: [state, clusterId, sourceVersion, sourceTimeMillis, sourceOldestVersion, pendingVersion, importId, lagMillis, timeMillis, version]
+      properties:
+        state: { type: string, enum: [none, restored, importing, standby, diverged, promoted] }
+        clusterId: { type: string, description: "The source, or empty." }
+        sourceVersion: { $ref: "#/components/schemas/Version", description: The source's last version that is completely stored. }
+        sourceTimeMillis: { $ref: "#/components/schemas/Count", description: "sourceVersion has every write that was acknowledged before this time, or 0 if that is unknown." }
+        sourceOldestVersion: { $ref: "#/components/schemas/Version", description: The source's oldest version when this cluster last followed its retention. }
+        pendingVersion: { $ref: "#/components/schemas/Version", description: "The end of the increment that may be stored in part, or 0." }
+        importId: { $ref: "#/components/schemas/Count", description: "That of the increment in progress, or 0." }
+        lagMillis: { $ref: "#/components/schemas/Count" }
+        timeMillis: { $ref: "#/components/schemas/Count", description: "This cluster's clock, since 1970." }
+        version: { $ref: "#/components/schemas/Version" }
     RestoreResult:
       type: object
       required: [restore]

@@ -24,6 +24,10 @@ import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphPath;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.Hubs;
+import io.stitchgraph.protocol.api.ImportService;
+import io.stitchgraph.protocol.api.ImportState;
+import io.stitchgraph.protocol.api.ImportStep;
+import io.stitchgraph.protocol.api.Increment;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.NearestBan;
 import io.stitchgraph.protocol.api.NearestBanQuery;
@@ -130,6 +134,42 @@ class FakeGraphService implements GraphService {
                 new ChangeEvent.Switch(3, /* isRemoval= */ false),
                 new ChangeEvent.Switch(4, /* isRemoval= */ true));
         complete(timeoutMillis, callback, () -> new ChangePage(events, 4, 5, "next", label -> "c" + label));
+    }
+
+    @Override
+    public ImportService getImports() {
+        return new ImportService() {
+            private ImportState state = ImportState.NONE;
+
+            @Override
+            public void readState(long timeoutMillis, Callback<ImportState.Status> callback) {
+                callback.handleSuccess(new ImportState.Status(state, version, 1));
+            }
+
+            @Override
+            public void changeState(ImportStep step, long timeoutMillis, Callback<ImportState.Status> callback) {
+                state = state.applyStep(step, version, /* isEmpty= */ true);
+                readState(timeoutMillis, callback);
+            }
+        };
+    }
+
+    @Override
+    public void startIncrement(
+            Increment increment, Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
+        byte[] key = "account:gone".getBytes(UTF_8);
+        complete(
+                timeoutMillis,
+                callback,
+                () -> new ExportChunk(
+                        version,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        null,
+                        List.of(key),
+                        List.of(new Edge(key, key, key))));
     }
 
     @Override

@@ -97,6 +97,12 @@ final class FakeOperationService implements OperationService {
         changeBlocks(OperationKind.BLOCK, requestId, new BlockChange(true, List.of(group)), callback);
     }
 
+    @Override
+    public void removeBlocks(
+            String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback) {
+        changeBlocks(OperationKind.UNBLOCK, requestId, blocks.createUnblock(group), callback);
+    }
+
     private void changeBlocks(
             OperationKind kind, String requestId, BlockChange change, Callback<OperationStatus> callback) {
         var definition = new OperationRecord.Definition(kind, requestId, TAG, 0, 0);

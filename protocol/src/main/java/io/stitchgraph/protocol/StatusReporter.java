@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol;
 
+import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.Counter;
@@ -64,6 +65,11 @@ record StatusReporter(
                 .toList();
         RestoreState restore = view.getMetadata().content().restore();
         gauges.put("restore_in_progress", restore == null ? 0L : 1L);
+        ImportState imports = view.getMetadata().imports();
+        gauges.put("standby", imports.isReadOnly() ? 1L : 0L);
+        gauges.put(
+                "replication_lag_millis",
+                imports.computeLagMillis(context.platform().epochMillis().getAsLong()));
         var lifecycle = new Lifecycle(context, replicas);
         String groupBlocker = lifecycle.findRestartBlocker(
                 monitor.listToleratedExhaustionIds(), monitor.getSpeedMonitor().getSlowServers());

@@ -171,6 +171,11 @@ final class Simulation {
         counters.putAll(operations.getCounters());
         counters.putAll(removals.getCounters());
         counters.put("feed_events", feedEventCount);
+        if (hasExtensions) {
+            counters.put(
+                    "increment_removals",
+                    new IncrementAudit(cluster, client, feedRandom.split()).checkRandomIncrement());
+        }
         List<Long> gapTimes = client.getVersions().listGapTimes();
         faults.getRecoveryCauses().checkGaps(gapTimes);
         counters.put("version_gaps", (long) gapTimes.size());

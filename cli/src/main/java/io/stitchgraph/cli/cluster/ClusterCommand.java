@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             RemoveServerCommand.class,
             RenewCertificatesCommand.class,
             EndRestoreCommand.class,
+            PromoteCommand.class,
             ForceVerifyCommand.class
         })
 public final class ClusterCommand {}

@@ -102,9 +102,12 @@ final class Readiness {
                         .collect(Collectors.joining(", ", "replicas are waiting (", ")"));
                 return false;
             }
-            // A restore refuses reads of nodes, and can only continue once the servers have started.
+            // A restore and a standby refuse fresh reads of nodes, and can only continue once the servers have started.
             client.readComponents(
-                    status.findRestore().isPresent() ? List.of() : List.of("readiness:probe"), ReadMode.FRESH);
+                    status.findRestore().isPresent() || status.getGauge("standby") == 1
+                            ? List.of()
+                            : List.of("readiness:probe"),
+                    ReadMode.FRESH);
             return true;
         } catch (StitchgraphException exception) {
             waitReason = String.valueOf(exception.getMessage());

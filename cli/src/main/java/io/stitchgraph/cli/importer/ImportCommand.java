@@ -11,6 +11,7 @@ import io.stitchgraph.client.LoadPart;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.importer.column.InputOptions;
+import io.stitchgraph.importer.file.IncrementFoundException;
 import io.stitchgraph.importer.file.InputFiles;
 import io.stitchgraph.importer.read.InputReader;
 import io.stitchgraph.importer.record.RecordSink;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
@@ -56,7 +58,8 @@ import picocli.CommandLine.Spec;
         name = "import",
         sortOptions = false,
         abbreviateSynopsis = true,
-        description = "Load edges or bans from CSV, TSV, Parquet or JSON Lines, or restore an export.",
+        description =
+                "Load edges or bans from CSV, TSV, Parquet or JSON Lines, restore an export, or apply increments.",
         footer = "%nTry a new kind of file with --dry-run first. Importing a file again changes nothing."
                 + " It ends by printing the command that removes its new edges.")
 public final class ImportCommand implements Callable<Integer> {
@@ -67,6 +70,16 @@ public final class ImportCommand implements Callable<Integer> {
                             + " --placeholder-ids --skip-lines --skip-missing --source-column --source-prefix --target-column"
                             + " --target-prefix --type-column --type")
                     .split(" "));
+
+    private static final Set<String> OPTIONS_OF_INCREMENTS = Set.of(
+            "--url",
+            "--token-file",
+            "--ca-file",
+            "--allow-clear-text-token",
+            "--no-discovery",
+            "--timeout-seconds",
+            "--dry-run",
+            "--json");
 
     private static final int MAX_BATCH_SIZE = 10_000;
     private static final long PROGRESS_INTERVAL_SECONDS = 2;
@@ -158,7 +171,13 @@ public final class ImportCommand implements Callable<Integer> {
             if (checkpointFile != null) {
                 inputFiles.excludeCheckpoint(List.of(checkpointFile, Checkpoint.getTemporaryFile(checkpointFile)));
             }
-            InputReader.Plan plan = InputReader.checkInputs(inputFiles, input);
+            InputReader.Plan plan;
+            try {
+                plan = InputReader.checkInputs(inputFiles, input);
+            } catch (IncrementFoundException _) {
+                importIncrements();
+                return 0;
+            }
             sink = isDryRun ? previewInputs(plan) : bulk.isEnabled ? importInBulk(plan) : importInputs(plan);
         }
         if (isJson) {
@@ -169,6 +188,24 @@ public final class ImportCommand implements Callable<Integer> {
                     + "; importing the corrected file again is safe");
         }
         return 0;
+    }
+
+    private void importIncrements() throws IOException {
+        for (OptionSpec option : command.commandLine().getParseResult().matchedOptions()) {
+            if (!OPTIONS_OF_INCREMENTS.contains(option.longestName())) {
+                throw new ParameterException(
+                        command.commandLine(), option.longestName() + " does not apply to an increment");
+            }
+        }
+        inputFiles.copyPipes();
+        var increments = new IncrementImport(inputFiles, getOutputWriter(), isJson);
+        if (isDryRun) {
+            increments.previewIncrements();
+        } else {
+            increments.importIncrements(() ->
+                    new StitchgraphClient(createClientOptions(findServerUrls()).setAllowPlaceholders(true)));
+        }
+        Main.flushOutput(command.commandLine());
     }
 
     private void validateArguments() {

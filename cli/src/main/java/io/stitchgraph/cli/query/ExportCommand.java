@@ -3,6 +3,7 @@ package io.stitchgraph.cli.query;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.ComponentExportReader;
 import io.stitchgraph.client.ExportIterator;
+import io.stitchgraph.client.IncrementPart;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.platform.TerminalText;
@@ -82,6 +83,12 @@ public final class ExportCommand implements Callable<Integer> {
             description = "Export this graph version, or that of this time. Default: a fresh one.")
     private @Nullable VersionArgument version;
 
+    @Option(
+            names = "--after-version",
+            paramLabel = "A",
+            description = "Write an increment: what has changed since the export or increment of version A.")
+    private @Nullable Long afterVersion;
+
     @Option(names = "--shard", paramLabel = "K", description = "Export only this shard.")
     private @Nullable Integer shardId;
 
@@ -134,6 +141,8 @@ public final class ExportCommand implements Callable<Integer> {
         String error = null;
         if (content != Content.COMPONENTS && getFormat() != Format.JSONL) {
             error = "--format " + getFormat().name().toLowerCase(Locale.ROOT) + " needs --content components";
+        } else if (afterVersion != null && content != Content.GRAPH) {
+            error = "--after-version needs --content graph";
         } else if (content == Content.SALVAGE && shardId == null) {
             error = "--content salvage needs --shard";
         } else if (outputFile.equals(STANDARD_OUTPUT) && (isPerShard || getFormat() == Format.PARQUET)) {
@@ -216,6 +225,9 @@ public final class ExportCommand implements Callable<Integer> {
         }
         if (content == Content.SALVAGE) {
             return client.openShardSalvage(Objects.requireNonNull(shard), mode);
+        }
+        if (afterVersion != null) {
+            return client.openIncrement(afterVersion, shard, IncrementPart.ALL, mode);
         }
         return shard == null ? client.openExport(mode) : client.openShardExport(shard, mode);
     }

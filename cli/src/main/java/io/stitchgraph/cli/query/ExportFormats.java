@@ -12,6 +12,7 @@ import io.stitchgraph.client.ComponentExportReader;
 import io.stitchgraph.client.ExportIterator;
 import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.client.ExportReader;
+import io.stitchgraph.client.IncrementRecord;
 import io.stitchgraph.client.NodeComponent;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.client.VersionedEdge;
@@ -55,6 +56,11 @@ final class ExportFormats {
                 writeSummaryFields(json, reader);
                 if (reader instanceof ExportReader graph) {
                     json.writeNumberField("banChangeCount", graph.getBanChangeCount());
+                    IncrementRecord.Start increment = graph.getIncrement();
+                    if (increment != null) {
+                        json.writeNumberField("afterVersion", increment.afterVersion());
+                        json.writeNumberField("recordCount", graph.getRecordCount());
+                    }
                     if (graph.getBlockCount() > 0) {
                         json.writeNumberField("blockCount", graph.getBlockCount());
                     }
@@ -174,6 +180,7 @@ final class ExportFormats {
                 json.writeStringField("secret", block.secret());
                 json.writeNumberField("version", block.version());
             }
+            case IncrementRecord change -> writeIncrementFields(json, change);
             case NodeComponent node -> {
                 json.writeStringField("node", formatKey.apply(node.node()));
                 json.writeStringField("componentId", node.componentId());
@@ -181,5 +188,28 @@ final class ExportFormats {
             }
             default -> throw new IllegalStateException("an export has a record of " + record.getClass());
         }
+    }
+
+    private static void writeIncrementFields(JsonGenerator json, IncrementRecord record) throws IOException {
+        switch (record) {
+            case IncrementRecord.Start start -> {
+                json.writeBooleanField("increment", true);
+                json.writeNumberField("afterVersion", start.afterVersion());
+                json.writeStringField("clusterId", start.clusterId());
+            }
+            case IncrementRecord.RemovedNode removed -> json.writeStringField("removedNode", removed.node());
+            case IncrementRecord.RemovedEdge removed -> {
+                json.writeObjectFieldStart("removedEdge");
+                json.writeStringField("source", removed.edge().source());
+                json.writeStringField("target", removed.edge().target());
+                json.writeStringField("type", removed.edge().type());
+                json.writeEndObject();
+            }
+            case IncrementRecord.Unblock unblock -> {
+                json.writeStringField("unblock", unblock.hash());
+                json.writeStringField("secret", unblock.secret());
+            }
+        }
+        json.writeNumberField("version", record.version());
     }
 }

@@ -47,6 +47,13 @@ final class StatusReport {
         view.findRestore()
                 .ifPresent(restore ->
                         lines.addAll(List.of("", "Restore", "  " + TerminalText.escapeText(restore.description()))));
+        if (view.getGauge("standby") == 1) {
+            lines.addAll(List.of(
+                    "",
+                    "Standby",
+                    "  This cluster is read-only, and " + view.getGauge("replication_lag_millis")
+                            + " ms behind its source."));
+        }
         boolean listsAllServers = listsAll || view.servers().size() <= MAX_ROW_COUNT;
         addSection(
                 listsAllServers ? "Servers" : "Servers that are not ready",

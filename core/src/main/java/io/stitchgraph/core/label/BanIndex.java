@@ -167,8 +167,8 @@ final class BanIndex {
     }
 
     /** A position is the index of the next change. The changes of removed nodes count toward limit, but are omitted. */
-    Slice<BanChange> listChanges(long version, byte[] position, int limit) {
-        long start = position.length == 0 ? 0 : Positions.decodePosition(position);
+    Slice<BanChange> listChanges(long afterVersion, long version, byte[] position, int limit) {
+        long start = position.length == 0 ? countChanges(afterVersion) : Positions.decodePosition(position);
         if (position.length > 0 && !containsChange(start, version)) {
             throw new CorruptDataException("position=%d is not a ban change of version=%d".formatted(start, version));
         }
@@ -183,6 +183,20 @@ final class BanIndex {
             }
         }
         return new Slice<>(items, containsChange(index, version) ? Positions.encodePosition(index) : null);
+    }
+
+    /** Returns the number of changes up to version. */
+    private int countChanges(long version) {
+        int low = 0;
+        for (int high = version == 0 ? 0 : changeCount; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (containsChange(middle, version)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     double getLimitShare() {

@@ -259,8 +259,13 @@ public final class LabelIndex {
     /** Returns at most limit of this shard's ban changes up to version, oldest first, without those of a node before its
      * removal. Pages like listMembers. */
     public Slice<BanChange> listBanChanges(long version, byte[] position, int limit) {
+        return listBanChanges(0, version, position, limit);
+    }
+
+    /** Like {@link #listBanChanges(long, byte[], int)}, for the changes after afterVersion. */
+    public Slice<BanChange> listBanChanges(long afterVersion, long version, byte[] position, int limit) {
         checkLimit(limit);
-        return bans.listChanges(version, position, limit);
+        return bans.listChanges(afterVersion, version, position, limit);
     }
 
     /** Returns the versions, up to version, of the last change of key to each state. */
@@ -274,18 +279,52 @@ public final class LabelIndex {
      * @param position empty, or a nextPosition from any replica for the same version
      */
     public Slice<LabeledNode> listNodes(long version, byte[] position, int limit) {
-        checkLimit(limit);
-        PagedArena arena = records.getArena();
-        long address =
-                position.length == 0 ? arena.getFirstRecord() : arena.findAddress(Positions.decodePosition(position));
-        List<LabeledNode> items = new ArrayList<>();
-        for (int count = 0; count < limit && address != NULL && forest.existsAt(address, version); count++) {
+        return listNodes(0, version, position, limit);
+    }
+
+    /** Like {@link #listNodes(long, byte[], int)}, for the nodes that were created, or moved by a split, after afterVersion. */
+    public Slice<LabeledNode> listNodes(long afterVersion, long version, byte[] position, int limit) {
+        return scanRecords(afterVersion, version, position, limit, (address, items) -> {
             if (forest.isNode(address, version)) {
                 byte[] key = records.copyKey(address);
                 boolean banned = records.isMarked(address)
                         && bans.isBanned(key, 0, key.length, partitioner.hashKey(key), version, ownReader.probe);
                 items.add(new LabeledNode(key, records.getLabel(forest.findRoot(address, version)), banned));
             }
+        });
+    }
+
+    /** Returns at most limit of the nodes of afterVersion that a removal up to version has taken. Pages like listNodes. */
+    public Slice<byte[]> listRemovedNodes(long afterVersion, long version, byte[] position, int limit) {
+        return scanRecords(afterVersion, version, position, limit, (address, items) -> {
+            if (records.getKeyLength(address) != 0 && records.isTombstone(address)) {
+                long newest = forest.getChains().findNewest(address);
+                if (forest.selectNode(newest, afterVersion) != NULL
+                        && forest.findLastRemoval(newest, version) == records.getVersion(address)) {
+                    items.add(records.copyKey(address));
+                }
+            }
+        });
+    }
+
+    private interface RecordVisitor<T> {
+        void visitRecord(long address, List<T> items);
+    }
+
+    /** Visits up to limit of the records in (afterVersion, version]. */
+    private <T> Slice<T> scanRecords(
+            long afterVersion, long version, byte[] position, int limit, RecordVisitor<T> visitor) {
+        checkLimit(limit);
+        PagedArena arena = records.getArena();
+        long address = position.length == 0
+                ? arena.findPageStart(afterVersion)
+                : arena.findAddress(Positions.decodePosition(position));
+        while (afterVersion > 0 && address != NULL && records.getVersion(address) <= afterVersion) {
+            address = records.getFollowingRecord(address);
+        }
+        List<T> items = new ArrayList<>();
+        for (int count = 0; count < limit && address != NULL && forest.existsAt(address, version); count++) {
+            visitor.visitRecord(address, items);
             address = records.getFollowingRecord(address);
         }
         return new Slice<>(

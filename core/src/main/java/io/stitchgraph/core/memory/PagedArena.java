@@ -152,6 +152,15 @@ public final class PagedArena {
         return findAddress(FIRST_OFFSET);
     }
 
+    /** Returns the first record of the last visible page that was opened up to version, or else like {@link #getFirstRecord}. */
+    public long findPageStart(long version) {
+        int ordinal = version == 0 ? 0 : Math.max(0, visiblePages.size() - 1);
+        while (ordinal > 0 && baseVersions[visiblePages.getInt(ordinal)] > version) {
+            ordinal--;
+        }
+        return findAddress((long) ordinal << PAGE_BITS | FIRST_OFFSET);
+    }
+
     /** Returns the address of the record after the one that ends at endOffset in the page of address, or NULL. */
     public long getFollowingRecord(long address, long endOffset) {
         long pageIndex = address >>> PAGE_BITS;

@@ -16,6 +16,7 @@ import io.stitchgraph.http.request.Route;
 import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ImportState;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -46,6 +47,7 @@ public abstract class ApiCall {
 
     protected @Nullable Route route;
     protected long timeoutMillis = Query.DEFAULT_TIMEOUT_MILLIS;
+    protected long importId = ImportState.NO_IMPORT;
 
     private @Nullable ApiError error;
     private @Nullable Check check;
@@ -335,6 +337,11 @@ public abstract class ApiCall {
         @Override
         public long prefetchState() {
             return trace.prefetchState() + reservation.getSmallRequestBytes();
+        }
+
+        @Override
+        public long getImportId() {
+            return importId;
         }
 
         @Override

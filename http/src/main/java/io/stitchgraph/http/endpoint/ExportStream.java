@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.Increment;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
@@ -36,6 +37,7 @@ final class ExportStream {
     private final long timeoutMillis;
     private final ClusterIdentity cluster;
     private final @Nullable Integer shardId;
+    private final @Nullable Increment increment;
     private Content content = Content.GRAPH;
 
     /** For the last line. A salvage has the highest version of its lines. */
@@ -46,6 +48,9 @@ final class ExportStream {
 
     private long blockCount;
 
+    /** The lines so far, which an increment's last line states. */
+    private long recordCount;
+
     private long outputMillis;
 
     ExportStream(
@@ -53,7 +58,9 @@ final class ExportStream {
             Exchange exchange,
             long timeoutMillis,
             ClusterIdentity cluster,
-            @Nullable Integer shardId) {
+            @Nullable Integer shardId,
+            @Nullable Increment increment) {
+        this.increment = increment;
         this.cluster = cluster;
         this.shardId = shardId;
         this.service = service;
@@ -66,7 +73,13 @@ final class ExportStream {
         exchange.<ExportChunk>callService(
                 callback -> {
                     switch (content) {
-                        case GRAPH -> service.startExport(shardId, mode, timeoutMillis, callback);
+                        case GRAPH -> {
+                            if (increment == null) {
+                                service.startExport(shardId, mode, timeoutMillis, callback);
+                            } else {
+                                service.startIncrement(increment, shardId, mode, timeoutMillis, callback);
+                            }
+                        }
                         case COMPONENTS -> service.startComponentExport(shardId, mode, timeoutMillis, callback);
                         case SALVAGE ->
                             service.startSalvage(Objects.requireNonNull(shardId), mode, timeoutMillis, callback);
@@ -74,8 +87,38 @@ final class ExportStream {
                 },
                 chunk -> {
                     exchange.startStream(CONTENT_TYPE, timeoutMillis);
-                    sendChunk(chunk);
+                    if (increment == null) {
+                        sendChunk(chunk);
+                    } else {
+                        startIncrement(increment, chunk);
+                    }
                 });
+    }
+
+    /** The changes of the blocks belong to the head, so they precede the chunks. */
+    private void startIncrement(Increment selection, ExportChunk firstChunk) {
+        version = firstChunk.version();
+        recordCount++;
+        Runnable sendFirstChunk = () -> sendChunk(firstChunk);
+        exchange.serializeJson(
+                1,
+                json -> {
+                    json.writeStartObject();
+                    json.writeBooleanField("increment", true);
+                    json.writeNumberField("afterVersion", selection.afterVersion());
+                    json.writeNumberField("version", version);
+                    json.writeStringField("clusterId", cluster.clusterId());
+                    if (!selection.hasHead() || !selection.hasTail()) {
+                        json.writeStringField("part", selection.hasHead() ? "head" : "tail");
+                    }
+                    json.writeEndObject();
+                    json.writeRaw('\n');
+                },
+                line -> exchange.writeStream(
+                        line,
+                        selection.hasHead()
+                                ? () -> sendBlockChanges(selection.afterVersion(), sendFirstChunk)
+                                : sendFirstChunk));
     }
 
     private void sendChunk(ExportChunk chunk) {
@@ -83,15 +126,13 @@ final class ExportStream {
         itemCount += chunk.edges().size() + chunk.nodes().size();
         version = content == Content.SALVAGE ? Math.max(version, chunk.findMaxVersion()) : chunk.version();
         ExportChunk.Position next = chunk.next();
-        int lineCount = chunk.edges().size()
-                + chunk.banChanges().size()
-                + chunk.nodes().size()
-                + chunk.bareNodes().size();
+        int lineCount = chunk.countLines();
+        recordCount += lineCount;
         boolean isSilent = lineCount == 0 && exchange.getElapsedMillis() - outputMillis >= timeoutMillis / 2;
         if (lineCount > 0 || isSilent) {
             outputMillis = exchange.getElapsedMillis();
         }
-        Runnable onWritten = next == null ? this::fetchBlocks : prefetchChunk(next);
+        Runnable onWritten = next == null ? this::finishExport : prefetchChunk(next);
         exchange.serializeJson(
                 lineCount,
                 json -> {
@@ -103,36 +144,53 @@ final class ExportStream {
                 lines -> exchange.writeStream(lines, onWritten));
     }
 
+    private void finishExport() {
+        Runnable sendLastLine = () ->
+                exchange.serializeJson(1, this::writeLastLine, line -> exchange.writeStream(line, exchange::endStream));
+        if (content == Content.GRAPH && increment == null) {
+            sendBlockChanges(0, sendLastLine);
+        } else {
+            sendLastLine.run();
+        }
+    }
+
     /** A block belongs to no shard, so the first shard's export has them all. */
-    private void fetchBlocks() {
-        if (content != Content.GRAPH || (shardId != null && shardId != 0)) {
-            sendBlocks(List.of(), 0);
+    private void sendBlockChanges(long afterVersion, Runnable onSent) {
+        if (shardId != null && shardId != 0) {
+            onSent.run();
             return;
         }
         exchange.<BlockList>callService(
                 callback -> service.getOperations().readBlocks(version, timeoutMillis, callback),
                 blocks -> exchange.compute(
-                        blocks.getVersion() > version,
-                        () -> blocks.rewindTo(version).getGroups(),
-                        groups -> sendBlocks(groups, 0)));
+                        blocks.getVersion() > afterVersion,
+                        () -> List.of(
+                                blocks.findChange(afterVersion, version, true),
+                                blocks.findChange(afterVersion, version, false)),
+                        changes -> sendBlocks(
+                                "block",
+                                changes.getFirst().groups(),
+                                0,
+                                () -> sendBlocks("unblock", changes.getLast().groups(), 0, onSent))));
     }
 
-    /** Sends the hashes of groups from startIndex in the first one, and then the last line. */
-    private void sendBlocks(List<BlockGroup> groups, int startIndex) {
+    /** Sends the hashes of groups from startIndex in the first one, each in a field with name. */
+    private void sendBlocks(String name, List<BlockGroup> groups, int startIndex, Runnable onSent) {
         if (groups.isEmpty()) {
-            exchange.serializeJson(1, this::writeLastLine, line -> exchange.writeStream(line, exchange::endStream));
+            onSent.run();
             return;
         }
         BlockGroup group = groups.getFirst();
         int endIndex = Math.min(group.getCount(), startIndex + BLOCKS_PER_CHUNK);
-        blockCount += endIndex - startIndex;
+        blockCount += name.equals("block") ? endIndex - startIndex : 0;
+        recordCount += endIndex - startIndex;
         boolean isGroupSent = endIndex == group.getCount();
         exchange.serializeJson(
                 endIndex - startIndex,
                 json -> {
                     for (int index = startIndex; index < endIndex; index++) {
                         json.writeStartObject();
-                        json.writeStringField("block", group.getHash(index).toString());
+                        json.writeStringField(name, group.getHash(index).toString());
                         json.writeStringField("secret", group.getSecret().toString());
                         json.writeNumberField("version", version);
                         json.writeEndObject();
@@ -142,7 +200,10 @@ final class ExportStream {
                 lines -> exchange.writeStream(
                         lines,
                         () -> sendBlocks(
-                                groups.subList(isGroupSent ? 1 : 0, groups.size()), isGroupSent ? 0 : endIndex)));
+                                name,
+                                groups.subList(isGroupSent ? 1 : 0, groups.size()),
+                                isGroupSent ? 0 : endIndex,
+                                onSent)));
     }
 
     private void writeLastLine(JsonGenerator json) throws IOException {
@@ -150,6 +211,10 @@ final class ExportStream {
         json.writeBooleanField("end", true);
         json.writeNumberField("version", version);
         json.writeNumberField(content == Content.COMPONENTS ? "nodeCount" : "edgeCount", itemCount);
+        if (increment != null) {
+            json.writeNumberField("afterVersion", increment.afterVersion());
+            json.writeNumberField("recordCount", recordCount);
+        }
         if (blockCount > 0) {
             json.writeNumberField("blockCount", blockCount);
         }

@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.Hubs;
+import io.stitchgraph.protocol.api.Increment;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.PathResult;
@@ -23,6 +24,7 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.VersionTime;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The writes, reads, listings and export of the API. Stateless; each method runs on the exchange's HTTP thread. */
 public final class GraphEndpoints {
@@ -199,8 +201,28 @@ public final class GraphEndpoints {
         if (content == ExportStream.Content.SALVAGE && shardId == null) {
             throw ApiException.createInvalidArgument("content=salvage needs shard");
         }
+        Increment increment = parseIncrement(query, content);
         exchange.getReservation().reserveExport();
-        new ExportStream(service, exchange, query.getTimeoutMillis(), cluster, shardId).start(content, mode);
+        new ExportStream(service, exchange, query.getTimeoutMillis(), cluster, shardId, increment).start(content, mode);
+    }
+
+    private static @Nullable Increment parseIncrement(Query query, ExportStream.Content content) {
+        if (!query.hasParameter("afterVersion")) {
+            if (query.hasParameter("part")) {
+                throw ApiException.createInvalidArgument("part needs afterVersion");
+            }
+            return null;
+        }
+        if (content != ExportStream.Content.GRAPH) {
+            throw ApiException.createInvalidArgument("afterVersion needs content=graph");
+        }
+        long afterVersion = query.getLong("afterVersion", 0, Query.MAX_VERSION, 0);
+        return switch (query.hasParameter("part") ? query.getString("part") : "all") {
+            case "all" -> new Increment(afterVersion, /* hasHead= */ true, /* hasTail= */ true);
+            case "head" -> new Increment(afterVersion, /* hasHead= */ true, /* hasTail= */ false);
+            case "tail" -> new Increment(afterVersion, /* hasHead= */ false, /* hasTail= */ true);
+            default -> throw ApiException.createInvalidArgument("part must be all, head or tail");
+        };
     }
 
     private <T> void readPage(

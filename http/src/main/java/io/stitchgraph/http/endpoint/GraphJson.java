@@ -186,6 +186,22 @@ final class GraphJson {
     }
 
     static void writeExportLines(JsonGenerator json, ExportChunk chunk) throws IOException {
+        for (byte[] key : chunk.removedNodes()) {
+            json.writeStartObject();
+            writeTextField(json, "removedNode", key);
+            json.writeNumberField("version", chunk.version());
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
+        for (Edge edge : chunk.removedEdges()) {
+            json.writeStartObject();
+            json.writeObjectFieldStart("removedEdge");
+            writeEdgeFields(json, edge);
+            json.writeEndObject();
+            json.writeNumberField("version", chunk.version());
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
         for (VersionedEdge edge : chunk.edges()) {
             writeEdge(json, edge);
             json.writeRaw('\n');

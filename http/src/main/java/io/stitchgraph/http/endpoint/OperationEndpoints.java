@@ -191,6 +191,15 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                                 blocks.requestId(), blocks.content(), query.getTimeoutMillis(), callback)));
     }
 
+    void removeBlocks(Query query, Exchange exchange) {
+        exchange.parseBody(
+                RemovalRequests::parseBlocks,
+                blocks -> callForAcceptance(
+                        exchange,
+                        callback -> service.removeBlocks(
+                                blocks.requestId(), blocks.content(), query.getTimeoutMillis(), callback)));
+    }
+
     void getOperation(Query query, Exchange exchange) {
         String operationId = query.getPath().substring(Route.OPERATION.path.length());
         callForStatus(

@@ -172,7 +172,7 @@ public record RestoreEndpoints(GraphService service) {
         return version;
     }
 
-    private static String readClusterId(JsonReader reader) throws IOException {
+    static String readClusterId(JsonReader reader) throws IOException {
         String clusterId = new String(reader.readText(MAX_CLUSTER_ID_BYTES), UTF_8);
         if (!CLUSTER_ID.matcher(clusterId).matches()) {
             throw reader.createRefusal("must consist of lowercase letters and digits");

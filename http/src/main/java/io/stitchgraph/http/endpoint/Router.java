@@ -8,6 +8,7 @@ import io.stitchgraph.http.transport.Exchange;
 public record Router(
         GraphEndpoints graph,
         RestoreEndpoints restore,
+        ImportEndpoints imports,
         OperationEndpoints operations,
         OperatorEndpoints operator,
         StaticEndpoints assets)
@@ -55,6 +56,11 @@ public record Router(
             case ADD_RESTORE_BLOCKS -> operations.addBlocks(query, exchange);
             case FINISH_RESTORE_FILES -> restore.finishFiles(query, exchange);
             case END_RESTORE -> restore.endRestore(query, exchange);
+            case IMPORT_STATE -> imports.readState(query, exchange);
+            case BEGIN_INCREMENT -> imports.beginIncrement(query, exchange);
+            case REMOVE_BLOCKS -> operations.removeBlocks(query, exchange);
+            case FINISH_INCREMENT -> imports.finishIncrement(query, exchange);
+            case PROMOTE -> imports.promoteCluster(query, exchange);
             case ADD_SERVER -> operator.addServer(query, exchange);
             case REMOVE_SERVER -> operator.removeServer(query, exchange);
             case ACCESS_SETTINGS -> operator.getAccessSettings(exchange);

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterIds each cluster that the caller requires the server to belong to
  * @param idempotencyKey empty if the header is absent
  * @param requiredVersion the unparsed header, or null
+ * @param importId the unparsed header, or null
  * @param requestId the caller's if it is valid, or else a random one
  */
 public record RequestHead(
@@ -48,10 +49,12 @@ public record RequestHead(
         List<String> clusterIds,
         String idempotencyKey,
         @Nullable String requiredVersion,
+        @Nullable String importId,
         String requestId) {
     public static final AsciiString CLUSTER_ID = AsciiString.cached("stitchgraph-cluster-id");
     public static final AsciiString X_REQUEST_ID = AsciiString.cached("x-request-id");
     public static final AsciiString REQUIRED_VERSION = AsciiString.cached("stitchgraph-required-version");
+    public static final AsciiString IMPORT_ID = AsciiString.cached("stitchgraph-import-id");
     public static final int MAX_REQUEST_ID_LENGTH = 128;
 
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
@@ -98,6 +101,7 @@ public record RequestHead(
                 headers.getAll(CLUSTER_ID),
                 headers.get(IDEMPOTENCY_KEY, ""),
                 headers.get(REQUIRED_VERSION),
+                headers.get(IMPORT_ID),
                 chooseRequestId(headers.get(X_REQUEST_ID)));
     }
 
@@ -144,6 +148,7 @@ public record RequestHead(
                 + Objects.toString(origin, "").length()
                 + Objects.toString(fetchSite, "").length()
                 + Objects.toString(requiredVersion, "").length()
+                + Objects.toString(importId, "").length()
                 + idempotencyKey.length();
         for (String clusterId : clusterIds) {
             length += clusterId.length();

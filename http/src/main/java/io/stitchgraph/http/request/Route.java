@@ -33,7 +33,7 @@ public enum Route {
     VERSION("GET", "/v1/version", Role.READ, "time", "version"),
     CHANGES("GET", "/v1/changes", Role.READ, "afterVersion", "cursor", "limit", "waitMillis"),
     HUBS("GET", "/v1/hubs", Role.READ, "limit", "order", "version", "maxLagMillis"),
-    EXPORT("GET", "/v1/export", Role.READ, "content", "shard", "version"),
+    EXPORT("GET", "/v1/export", Role.READ, "content", "shard", "version", "afterVersion", "part"),
     STATUS("GET", "/v1/status", Role.READ),
     START_LOAD("POST", "/v1/loads", Role.WRITE),
     LOAD_EDGES("POST", "/v1/loads/edges", Role.WRITE, "operationId", "allowPlaceholders"),
@@ -49,6 +49,11 @@ public enum Route {
     ADD_RESTORE_BLOCKS("POST", "/v1/restore/add-blocks", Role.WRITE),
     FINISH_RESTORE_FILES("POST", "/v1/restore/finish-files", Role.WRITE),
     END_RESTORE("DELETE", "/v1/admin/restore", Role.ADMIN),
+    IMPORT_STATE("GET", "/v1/replication", Role.READ),
+    BEGIN_INCREMENT("POST", "/v1/replication/begin", Role.ADMIN),
+    REMOVE_BLOCKS("POST", "/v1/replication/remove-blocks", Role.ADMIN),
+    FINISH_INCREMENT("POST", "/v1/replication/finish", Role.ADMIN),
+    PROMOTE("POST", "/v1/admin/promote", Role.ADMIN),
     ADD_SERVER("POST", "/v1/admin/servers", Role.ADMIN),
     REMOVE_SERVER("DELETE", "/v1/admin/servers/", Role.ADMIN),
     SETTINGS("GET", "/v1/settings", Role.READ),
@@ -120,6 +125,7 @@ public enum Route {
     public boolean isAudited() {
         return switch (this) {
             case BANS, EXPORT, START_LOAD, CANCEL_OPERATION, BEGIN_RESTORE, ADD_RESTORE_BLOCKS -> true;
+            case BEGIN_INCREMENT, FINISH_INCREMENT -> false; // A standby has several a second.
             default -> role == Role.ADMIN;
         };
     }

@@ -112,6 +112,9 @@ public final class Exchange extends ApiCall {
             requiredVersion = Query.parseLong(
                     RequestHead.REQUIRED_VERSION.toString(), head.requiredVersion(), 0, Query.MAX_VERSION);
         }
+        if (head.importId() != null && route.role != null) {
+            importId = Query.parseLong(RequestHead.IMPORT_ID.toString(), head.importId(), 1, Query.MAX_VERSION);
+        }
         query = new Query(head.target(), route);
         timeoutMillis = query.getTimeoutMillis();
     }

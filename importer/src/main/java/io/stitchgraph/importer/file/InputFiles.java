@@ -237,7 +237,8 @@ public final class InputFiles implements Closeable {
 
         void copyRemainder() throws IOException {
             try (stream) {
-                stream.transferTo(Objects.requireNonNull(copy));
+                copy = copy == null ? new PipeCopy() : copy;
+                stream.transferTo(copy);
             }
             isCopied = true;
         }

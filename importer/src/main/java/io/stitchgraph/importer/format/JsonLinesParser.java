@@ -73,7 +73,8 @@ public final class JsonLinesParser {
         BLOCK_COUNT,
         CLUSTER_ID,
         SHARD,
-        SHARD_COUNT
+        SHARD_COUNT,
+        AFTER_VERSION
     }
 
     private final InputOptions options;
@@ -123,6 +124,7 @@ public final class JsonLinesParser {
         fieldsByName.putAll(Map.of("block", Field.BLOCK, "secret", Field.SECRET, "blockcount", Field.BLOCK_COUNT));
         fieldsByName.putAll(
                 Map.of("reason", Field.REASON, "reference", Field.REFERENCE, "tokenname", Field.TOKEN_NAME));
+        fieldsByName.put("afterversion", Field.AFTER_VERSION);
         fieldsByName.put(getName(Field.TYPE).toLowerCase(Locale.ROOT), Field.TYPE);
         fieldsByName.put(getName(Field.SOURCE).toLowerCase(Locale.ROOT), Field.SOURCE);
         fieldsByName.put(getName(Field.TARGET).toLowerCase(Locale.ROOT), Field.TARGET);
@@ -429,6 +431,10 @@ public final class JsonLinesParser {
     }
 
     private void submitLastLine() throws IOException {
+        if (tokens.containsKey(Field.AFTER_VERSION)) {
+            throw new InputException(
+                    lineNumber, "this is the last line of an increment; import that as an unchanged file of its own");
+        }
         String clusterId = texts.get(Field.CLUSTER_ID);
         String shard = texts.get(Field.SHARD);
         String shardCount = texts.getOrDefault(Field.SHARD_COUNT, "");

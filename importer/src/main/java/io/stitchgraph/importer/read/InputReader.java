@@ -11,6 +11,7 @@ import io.stitchgraph.importer.column.TableSample;
 import io.stitchgraph.importer.csv.GraphFormats;
 import io.stitchgraph.importer.csv.HeaderFile;
 import io.stitchgraph.importer.csv.TextTable;
+import io.stitchgraph.importer.file.IncrementFoundException;
 import io.stitchgraph.importer.file.InputException;
 import io.stitchgraph.importer.file.InputFailure;
 import io.stitchgraph.importer.file.InputFiles;
@@ -183,6 +184,9 @@ public final class InputReader implements Unpacker.Visitor {
     @Override
     public void visitText(String name, InputStream stream, boolean isPart) throws IOException {
         InputText text = InputText.open(stream, options);
+        if (text.sample().stripLeading().startsWith("{\"increment\":true,\"afterVersion\":")) {
+            throw new IncrementFoundException(name);
+        }
         if (text.isExport()) {
             relations.addExport(name, isPart);
             readRecords(name, text, (_, _) -> {});

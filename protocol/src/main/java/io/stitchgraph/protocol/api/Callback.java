@@ -25,6 +25,11 @@ public interface Callback<T> {
         return false;
     }
 
+    /** Returns the import that the caller's write belongs to, or {@link ImportState#NO_IMPORT}. */
+    default long getImportId() {
+        return ImportState.NO_IMPORT;
+    }
+
     /** Returns a callback that passes everything on to this one, and a result through mapper. */
     default <S> Callback<S> mapResult(Function<S, T> mapper) {
         Callback<T> next = this;
@@ -47,6 +52,11 @@ public interface Callback<T> {
             @Override
             public long prefetchState() {
                 return next.prefetchState();
+            }
+
+            @Override
+            public long getImportId() {
+                return next.getImportId();
             }
 
             @Override

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.api;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BareNode;
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +19,29 @@ public record ExportChunk(
         List<BanChange> banChanges,
         List<Node> nodes,
         List<BareNode> bareNodes,
-        @Nullable Position next) {
+        @Nullable Position next,
+        List<byte[]> removedNodes,
+        List<Edge> removedEdges) {
+    /** Creates a chunk without removals, which only an increment has. */
+    public ExportChunk(
+            long version,
+            List<VersionedEdge> edges,
+            List<BanChange> banChanges,
+            List<Node> nodes,
+            List<BareNode> bareNodes,
+            @Nullable Position next) {
+        this(version, edges, banChanges, nodes, bareNodes, next, List.of(), List.of());
+    }
+
+    public int countLines() {
+        return edges.size()
+                + banChanges.size()
+                + nodes.size()
+                + bareNodes.size()
+                + removedNodes.size()
+                + removedEdges.size();
+    }
+
     /** Returns the highest version of an item, or 0. */
     public long findMaxVersion() {
         return Stream.of(
@@ -39,12 +62,36 @@ public record ExportChunk(
         /** The first section of a salvage: the shard's edges that their origins have not handed over. */
         UNSHIPPED_EDGES,
         /** The rest of a salvage. The items of both are not limited by the version of their chunks. */
-        SALVAGE
+        SALVAGE,
+        /** Only in an increment, like REMOVED_EDGES. */
+        REMOVED_NODES,
+        REMOVED_EDGES
     }
 
     /** One line of an export of components. */
     public record Node(byte[] key, String componentId, boolean banned) {}
 
     /** Where an export continues. Opaque to the caller. */
-    public record Position(long version, int shardId, int lastShardId, Section section, byte[] shardPosition) {}
+    public record Position(
+            long version,
+            int shardId,
+            int lastShardId,
+            Section section,
+            byte[] shardPosition,
+            int firstShardId,
+            @Nullable Increment increment) {
+        /** Creates a position in an export that is no increment. */
+        public Position(long version, int shardId, int lastShardId, Section section, byte[] shardPosition) {
+            this(version, shardId, lastShardId, section, shardPosition, shardId, null);
+        }
+
+        public long getAfterVersion() {
+            return increment == null ? 0 : increment.afterVersion();
+        }
+
+        public Position moveTo(int newShardId, Section newSection, byte[] newShardPosition) {
+            return new Position(
+                    version, newShardId, lastShardId, newSection, newShardPosition, firstShardId, increment);
+        }
+    }
 }

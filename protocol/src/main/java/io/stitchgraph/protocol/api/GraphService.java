@@ -79,10 +79,21 @@ public interface GraphService {
     /** Like {@link #startExport}, for every edge and ban that a suspended shard still has. Those are no version of the graph. */
     void startSalvage(int shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
 
+    /** Like {@link #startExport}, for what has changed since the afterVersion of increment. */
+    void startIncrement(
+            Increment increment,
+            @Nullable Integer shardId,
+            ReadMode mode,
+            long timeoutMillis,
+            Callback<ExportChunk> callback);
+
     void continueExport(ExportChunk.Position position, long timeoutMillis, Callback<ExportChunk> callback);
 
     /** Returns the calls about bulk loads, audits and other operations. May be called on any thread. */
     OperationService getOperations();
+
+    /** Returns the calls about increments and the standby. May be called on any thread. */
+    ImportService getImports();
 
     /** Passes the current routing to listener, and later each changed one. Changes in quick succession are merged. */
     void watchRouting(Consumer<Routing> listener);

@@ -48,6 +48,9 @@ public interface OperationService {
     /** Adds blocks of an export, whose nodes must be absent, or returns the operation that has requestId. The result is done. */
     void addBlocks(String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback);
 
+    /** Ends blocks that an increment names by their hashes, like {@link #addBlocks}. */
+    void removeBlocks(String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback);
+
     /** Returns a list with at least the changes up to version, which must exist. */
     void readBlocks(long version, long timeoutMillis, Callback<BlockList> callback);
 

@@ -118,6 +118,30 @@ public final class BlockList {
                 groups.stream().map(group -> hashKeys(group.getSecret(), keys)).toList());
     }
 
+    /** Like {@link #createUnblock(List)}, for hashes under one secret. */
+    public BlockChange createUnblock(BlockGroup hashes) {
+        return new BlockChange(
+                false,
+                groups.stream()
+                        .map(BlockGroup::getSecret)
+                        .map(secret ->
+                                secret.equals(hashes.getSecret()) ? hashes : BlockGroup.create(secret, Stream.empty()))
+                        .toList());
+    }
+
+    /** Returns the blocks that version has and afterVersion lacks, or if blocks is false, the reverse. */
+    public BlockChange findChange(long afterVersion, long version, boolean blocks) {
+        if (afterVersion >= getVersion()) {
+            return new BlockChange(blocks, List.of());
+        }
+        BlockList withBlocks = rewindTo(blocks ? version : afterVersion);
+        return new BlockChange(
+                blocks,
+                rewindTo(blocks ? afterVersion : version)
+                        .selectEffective(new BlockChange(true, withBlocks.groups))
+                        .groups());
+    }
+
     /** Returns whether unblock has its keys' hashes under each secret of this list. */
     public boolean isCoveredBy(BlockChange unblock) {
         List<BlockHash> secrets =

@@ -19,6 +19,7 @@ import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.Hubs;
+import io.stitchgraph.protocol.api.Increment;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.NearestBanQuery;
 import io.stitchgraph.protocol.api.Page;
@@ -46,6 +47,7 @@ import io.stitchgraph.protocol.gateway.listing.Listings;
 import io.stitchgraph.protocol.gateway.lookup.VersionSource;
 import io.stitchgraph.protocol.gateway.read.BanStateRead;
 import io.stitchgraph.protocol.gateway.read.ComponentReads;
+import io.stitchgraph.protocol.gateway.read.ImportCalls;
 import io.stitchgraph.protocol.gateway.read.NodeReader;
 import io.stitchgraph.protocol.gateway.read.PointRead;
 import io.stitchgraph.protocol.gateway.read.Read;
@@ -53,6 +55,7 @@ import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.gateway.read.SummaryRead;
 import io.stitchgraph.protocol.gateway.read.TimeReads;
 import io.stitchgraph.protocol.gateway.read.VersionCheck;
+import io.stitchgraph.protocol.gateway.read.WriteFence;
 import io.stitchgraph.protocol.gateway.search.Searches;
 import io.stitchgraph.protocol.gateway.upload.OperationCalls;
 import io.stitchgraph.protocol.gateway.upload.StageCalls;
@@ -112,6 +115,7 @@ public final class Gateway implements GraphService {
     private final Searches searches;
     private final StageCalls stageCalls;
     private final OperationCalls operations;
+    private final ImportCalls imports;
     private final Admission reads;
     private final Admission batchReads;
     private final Admission versionChecks;
@@ -127,7 +131,8 @@ public final class Gateway implements GraphService {
         writes = new Writes(services, administration::acceptsWrites);
         searches = new Searches(services, administration::findNeighborhoods);
         stageCalls = new StageCalls(context, services.dispatcher());
-        operations = new OperationCalls(services);
+        imports = new ImportCalls(services);
+        operations = new OperationCalls(services, imports);
         reads = new Admission(context, "reads");
         batchReads = new Admission(context, "reads");
         versionChecks = new Admission(context, "checks of a required version");
@@ -325,22 +330,39 @@ public final class Gateway implements GraphService {
     @Override
     public void startExport(
             @Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
-        startExportAt(ExportChunk.Section.BAN_CHANGES, shardId, mode, timeoutMillis, callback);
+        startExportAt(ExportChunk.Section.BAN_CHANGES, null, shardId, mode, timeoutMillis, callback);
     }
 
     @Override
     public void startComponentExport(
             @Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
-        startExportAt(ExportChunk.Section.NODES, shardId, mode, timeoutMillis, callback);
+        startExportAt(ExportChunk.Section.NODES, null, shardId, mode, timeoutMillis, callback);
     }
 
     @Override
     public void startSalvage(int shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
-        startExportAt(ExportChunk.Section.UNSHIPPED_EDGES, shardId, mode, timeoutMillis, callback);
+        startExportAt(ExportChunk.Section.UNSHIPPED_EDGES, null, shardId, mode, timeoutMillis, callback);
+    }
+
+    @Override
+    public void startIncrement(
+            Increment increment,
+            @Nullable Integer shardId,
+            ReadMode mode,
+            long timeoutMillis,
+            Callback<ExportChunk> callback) {
+        startExportAt(
+                increment.hasHead() ? ExportChunk.Section.REMOVED_NODES : ExportChunk.Section.EDGES,
+                increment,
+                shardId,
+                mode,
+                timeoutMillis,
+                callback);
     }
 
     private void startExportAt(
             ExportChunk.Section section,
+            @Nullable Increment increment,
             @Nullable Integer shardId,
             ReadMode mode,
             long timeoutMillis,
@@ -351,8 +373,15 @@ public final class Gateway implements GraphService {
                     ErrorCode.INVALID_ARGUMENT, "shard=" + shardId + " must be from 0 to " + lastShardId);
             return;
         }
+        int firstShardId = shardId == null ? 0 : shardId;
         LongFunction<ExportChunk.Position> positionAt = version -> new ExportChunk.Position(
-                version, shardId == null ? 0 : shardId, shardId == null ? lastShardId : shardId, section, new byte[0]);
+                version,
+                firstShardId,
+                shardId == null ? lastShardId : shardId,
+                section,
+                new byte[0],
+                firstShardId,
+                increment);
         scans.startRequest(
                 listings.createExportRead(mode, positionAt, callback),
                 MIN_LISTING_COST,
@@ -371,6 +400,11 @@ public final class Gateway implements GraphService {
     @Override
     public OperationCalls getOperations() {
         return operations;
+    }
+
+    @Override
+    public ImportCalls getImports() {
+        return imports;
     }
 
     @Override
@@ -409,6 +443,10 @@ public final class Gateway implements GraphService {
         var request = new Request<>(callback) {
             @Override
             public void start() {
+                WriteFence.runIfAdmitted(services, this, this::callRoot);
+            }
+
+            private void callRoot() {
                 services.dispatcher()
                         .startCall(
                                 Placement.ROOT,

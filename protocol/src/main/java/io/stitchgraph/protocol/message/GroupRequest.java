@@ -26,6 +26,7 @@ public sealed interface GroupRequest extends Message
                 Shipment,
                 TimeRequest,
                 NeighborhoodRequest,
+                ImportRequest,
                 BanGroupRequest,
                 StageRequest {
     /**
@@ -104,7 +105,7 @@ public sealed interface GroupRequest extends Message
             }
         }
 
-        /** What is listed. BAN_CHANGES and the ALL kinds cover the whole shard and ignore label. */
+        /** What is listed. BAN_CHANGES and the ALL kinds cover the whole shard. */
         public enum Kind {
             MEMBERS,
             BANNED_MEMBERS,
@@ -137,12 +138,24 @@ public sealed interface GroupRequest extends Message
              * The events of the change feed from the {@link FeedPosition} in position, without its shard, up to version; label
              * is ignored.
              */
-            CHANGES
+            CHANGES,
+            /** The nodes of {@link Scan#getAfterVersion} that a removal has taken since, even if they were written again. */
+            REMOVED_NODES,
+            /** At least the edges of {@link Scan#getAfterVersion} that a removal has taken since, except with their nodes. */
+            REMOVED_EDGES
         }
 
         /** Returns a position of NEIGHBORS. */
         public static byte[] encodeNeighborPosition(byte[] key, byte[] edgePosition) {
             return new ByteWriter().writeBytes(key).writeBytes(edgePosition).toByteArray();
+        }
+
+        /** Returns the version after which the items of an export's section begin, which label holds, or 0. */
+        public long getAfterVersion() {
+            return switch (kind) {
+                case NOTED_BAN_CHANGES, ALL_EDGES, BARE_NODES, REMOVED_NODES, REMOVED_EDGES -> label;
+                default -> 0;
+            };
         }
 
         public boolean listsMembers() {

@@ -81,6 +81,8 @@ public final class MessageCodec {
             new Type<>(55, BanGroupRequest.class, BanGroupRequest::decode),
             new Type<>(58, RootCommand.SetRestore.class, RootCommand.SetRestore::decode),
             new Type<>(59, GroupRequest.ChangeRestore.class, GroupRequest.ChangeRestore::decode),
+            new Type<>(233, RootCommand.ChangeImport.class, RootCommand.ChangeImport::decode),
+            new Type<>(234, ImportRequest.class, ImportRequest::decode),
             new Type<>(130, NeighborhoodRequest.class, NeighborhoodRequest::decode),
             new Type<>(140, GroupRequest.FindBanDecisions.class, GroupRequest.FindBanDecisions::decode),
             new Type<>(80, RootCommand.ChangeOperation.class, RootCommand.ChangeOperation::decode),

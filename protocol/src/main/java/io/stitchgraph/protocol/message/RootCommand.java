@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ImportStep;
 import io.stitchgraph.protocol.api.VersionTime;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.metadata.VersionGap;
@@ -19,10 +20,11 @@ public sealed interface RootCommand extends Message {
         return true;
     }
 
-    /** Returns true if its entry must have no other command but {@link RecordTimes}. A recovery assumes that an entry makes one version at most. */
+    /** Returns true if its entry must have no other command but its gap and {@link RecordTimes}. A recovery assumes that an entry makes one version at most. */
     default boolean needsOwnEntry() {
         return this instanceof ChangeStage
                 || this instanceof StartPeriod
+                || this instanceof ChangeImport
                 || this instanceof ChangeOperation(OperationChange.ChangeBlocks _);
     }
 
@@ -205,6 +207,11 @@ public sealed interface RootCommand extends Message {
     /** A command that changes the {@code ClusterMetadata}. It takes effect before the reports of its entry. */
     sealed interface MetadataCommand extends RootCommand {}
 
+    /** Returns whether a {@link SkipVersions} that follows this command belongs to it, and so must share its entry. */
+    default boolean mayPrecedeGap() {
+        return this instanceof SetRestore || this instanceof ChangeImport;
+    }
+
     /** Replaces the restore in progress, and makes a version, so that servers can order the ledgers. */
     record SetRestore(@Nullable RestoreState restore) implements MetadataCommand {
         static SetRestore decode(ByteReader reader) {
@@ -214,6 +221,18 @@ public sealed interface RootCommand extends Message {
         @Override
         public void encode(ByteWriter writer) {
             RestoreState.encodeNullable(restore, writer);
+        }
+    }
+
+    /** Applies step to the {@code ImportState}, and makes a version. A gap follows if it makes the cluster read-only or writable. */
+    record ChangeImport(ImportStep step) implements MetadataCommand {
+        static ChangeImport decode(ByteReader reader) {
+            return new ChangeImport(ImportStep.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            step.encode(writer);
         }
     }
 

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import java.util.List;
@@ -148,17 +149,22 @@ public sealed interface StreamMessage extends Message {
     }
 
     /** The root's metadata as of version. */
-    record Metadata(long version, ClusterMetadata content, long oldestVersion) implements StreamMessage {
+    record Metadata(long version, ClusterMetadata content, long oldestVersion, ImportState imports)
+            implements StreamMessage {
         /** Covers no version. */
         public static final Metadata UNKNOWN = new Metadata(-VersionGap.MIN_DISTANCE, ClusterMetadata.EMPTY);
 
         /** For a cluster without retention. Otherwise oldestVersion is the first version that retention has kept. */
         public Metadata(long version, ClusterMetadata content) {
-            this(version, content, 0);
+            this(version, content, 0, ImportState.NONE);
         }
 
         static Metadata decode(ByteReader reader) {
-            return new Metadata(reader.readVarint(), ClusterMetadata.decode(reader), reader.readVarint());
+            return new Metadata(
+                    reader.readVarint(),
+                    ClusterMetadata.decode(reader),
+                    reader.readVarint(),
+                    ImportState.decode(reader));
         }
 
         public boolean coversVersion(long readVersion) {
@@ -168,7 +174,7 @@ public sealed interface StreamMessage extends Message {
         @Override
         public void encode(ByteWriter writer) {
             content.encode(writer.writeVarint(version));
-            writer.writeVarint(oldestVersion);
+            imports.encode(writer.writeVarint(oldestVersion));
         }
     }
 

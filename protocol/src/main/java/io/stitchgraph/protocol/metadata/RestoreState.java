@@ -158,6 +158,17 @@ public record RestoreState(
         return exports.stream().anyMatch(Export::isWhole) && findIncompleteClusterId() == null;
     }
 
+    /** Returns the export that the cluster equals: it began without nodes, and has all of that export and nothing of another. */
+    public @Nullable Export findOnlyExport() {
+        return lastReadableVersion == 0
+                        && isComplete()
+                        && exports.size() == 1
+                        && clusterIds.size() == 1
+                        && exports.getFirst().version() == newestVersion
+                ? exports.getFirst()
+                : null;
+    }
+
     public RestoreStatus createStatus() {
         String clusterId = findIncompleteClusterId();
         String missingPart = exports.stream()

@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.cluster.WaitAnnouncer;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
@@ -324,6 +325,15 @@ public final class RootReplica implements StateMachine {
             caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
         } else {
             currentLeader.changeRestore(caller, step);
+        }
+    }
+
+    public void handleImportRequest(Caller caller, ImportRequest request) {
+        RootLeader currentLeader = getLeader();
+        if (currentLeader == null) {
+            caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+        } else {
+            currentLeader.handleImportRequest(caller, request);
         }
     }
 

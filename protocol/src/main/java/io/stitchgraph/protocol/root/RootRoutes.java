@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.root;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.RankingMessage;
@@ -61,6 +62,7 @@ public final class RootRoutes {
                 (root, caller, call) -> root.changePlacement(caller, call.change()));
         addCallHandler(
                 GroupRequest.ChangeRestore.class, (root, caller, call) -> root.changeRestore(caller, call.step()));
+        addCallHandler(ImportRequest.class, RootReplica::handleImportRequest);
         addCallHandler(
                 GroupRequest.ManageOperations.class,
                 (root, caller, call) -> root.manageOperations(caller, call.request()));

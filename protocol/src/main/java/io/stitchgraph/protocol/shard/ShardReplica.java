@@ -17,6 +17,7 @@ import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
@@ -320,6 +321,7 @@ public final class ShardReplica implements StateMachine {
             case GroupRequest.Probe probe -> runAsLeader(caller, leader -> leader.handleProbe(caller, probe));
             case GroupRequest.ChangePlacement _,
                     GroupRequest.ChangeRestore _,
+                    ImportRequest _,
                     GroupRequest.ManageOperations _,
                     TimeRequest _ -> caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One slice of a listing. It runs once, on a worker. */
@@ -31,6 +32,39 @@ final class EdgeQuery {
     Slice<VersionedEdge> scanEdges() {
         MergeIterator iterator = source.openForwardEntries(start, SCAN_BUFFER_BYTES);
         return new Slice<>(edges, collectEdges(iterator, Integer.MAX_VALUE, entry -> !entry.isReverse()));
+    }
+
+    /** An entry of the newer blocks may be a repeat, so the older blocks that can have it are searched. */
+    Slice<VersionedEdge> scanNewEdges(long afterVersion) {
+        MergeIterator iterator = source.openForwardEntries(start, afterVersion + 1, SCAN_BUFFER_BYTES);
+        var olderBlocks = new SourceSeeker(
+                new EdgeSource(source.chunks(), source.files(), source.history(), afterVersion, source.partitioner()));
+        return new Slice<>(edges, collectVersions(iterator, Integer.MAX_VALUE, entry -> {
+            if (entry.isReverse()
+                    || entry.getVersion(entry.laterCount) <= afterVersion
+                    || entry.version > source.version()) {
+                return EdgeHistory.ABSENT;
+            }
+            olderBlocks.addStoredVersions(entry);
+            long firstVersion = source.findFirstVersion(entry);
+            return firstVersion > afterVersion ? firstVersion : EdgeHistory.ABSENT;
+        }));
+    }
+
+    /** Lists the edges of afterVersion that the source's version lacks, unless a removal since has listed one of their nodes. */
+    Slice<VersionedEdge> scanRemovedEdges(long afterVersion) {
+        MergeIterator iterator = source.openForwardEntries(start, SCAN_BUFFER_BYTES);
+        return new Slice<>(
+                edges,
+                collectVersions(
+                        iterator,
+                        Integer.MAX_VALUE,
+                        entry -> entry.isReverse()
+                                        || source.findFirstVersion(entry) != EdgeHistory.ABSENT
+                                        || source.history().removals().findLastNodeListing(entry, source.version())
+                                                > afterVersion
+                                ? EdgeHistory.ABSENT
+                                : source.history().findFirstVersion(entry, afterVersion)));
     }
 
     /** Lists the edges that start at one of keys, and if includesIncoming also those that end there. */
@@ -60,10 +94,19 @@ final class EdgeQuery {
 
     /** Collects edges up to maxSourceHash. Returns the next position if the slice ends before that, and else null. */
     private byte @Nullable [] collectEdges(MergeIterator iterator, int maxSourceHash, Predicate<EdgeView> isSelected) {
+        return collectVersions(
+                iterator,
+                maxSourceHash,
+                entry -> isSelected.test(entry) ? source.findFirstVersion(entry) : EdgeHistory.ABSENT);
+    }
+
+    /** Like {@link #collectEdges}. selectVersion returns the version to list an entry with, or {@link EdgeHistory#ABSENT}. */
+    private byte @Nullable [] collectVersions(
+            MergeIterator iterator, int maxSourceHash, ToLongFunction<EdgeView> selectVersion) {
         for (EdgeView entry = iterator.readNextEdge();
                 entry != null && EdgeView.getSourceHash(entry.sortKey) <= maxSourceHash;
                 entry = iterator.readNextEdge()) {
-            long firstVersion = isSelected.test(entry) ? source.findFirstVersion(entry) : EdgeHistory.ABSENT;
+            long firstVersion = selectVersion.applyAsLong(entry);
             if (remainingCost-- == 0 || (firstVersion != EdgeHistory.ABSENT && edges.size() == limit)) {
                 return Positions.encodePosition(entry);
             }

@@ -394,6 +394,65 @@ public final class EdgeStore implements AutoCloseable {
         submitQuery(position, limit, () -> content.createSource(version), EdgeQuery::scanEdges, callback);
     }
 
+    /** Like {@link #scanEdges}, for the edges whose first version follows afterVersion. It skips the blocks without such a write. */
+    public void scanNewEdges(
+            long afterVersion,
+            long version,
+            byte[] position,
+            int limit,
+            Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        if (afterVersion == 0) {
+            scanEdges(version, position, limit, callback);
+            return;
+        }
+        Supplier<EdgeSource> createSource = () -> {
+            content.requestFilters(KeyFilter.Kind.SORT_KEYS);
+            return content.createSource(version);
+        };
+        submitQuery(position, limit, createSource, query -> query.scanNewEdges(afterVersion), callback);
+    }
+
+    /**
+     * Like {@link #scanEdges}, for the edges that the removals in (afterVersion, version] have taken, except with their nodes.
+     * If those removals only list edges and nodes, the result is their lists, which may also name edges that afterVersion lacks
+     * or that version has again. Any other rule takes a scan of the whole store.
+     */
+    public void scanRemovedEdges(
+            int shardId,
+            long afterVersion,
+            long version,
+            byte[] position,
+            int limit,
+            Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        RemovalIndex removals = content.getHistory().removals();
+        if (afterVersion > 0 && removals.hasVersionRule(afterVersion, version)) {
+            submitQuery(
+                    position,
+                    limit,
+                    () -> content.createSource(version),
+                    query -> query.scanRemovedEdges(afterVersion),
+                    callback);
+            return;
+        }
+        long skipCount = position.length == 0 ? 0 : new ByteReader(position).readVarint();
+        Function<EdgeSource, Slice<VersionedEdge>> read = _ -> {
+            List<VersionedEdge> edges = removals.streamListedEdges(afterVersion == 0 ? version : afterVersion, version)
+                    .skip(skipCount)
+                    .limit(limit)
+                    .toList();
+            return new Slice<>(
+                    edges.stream()
+                            .filter(removed ->
+                                    context.partitioner.getShard(removed.edge().source()) == shardId)
+                            .toList(),
+                    edges.size() < limit
+                            ? null
+                            : new ByteWriter().writeVarint(skipCount + limit).toByteArray());
+        };
+        submitRead(
+                context.readWorker, () -> content.createSource(version), read, callback, () -> callback.accept(null));
+    }
+
     /**
      * Passes the reverse entries of some of the edges of version, from a position before {@link ReversePage#END} on, or null
      * as for {@link #scanEdges}. It examines about maxBytes of entries, in the background.

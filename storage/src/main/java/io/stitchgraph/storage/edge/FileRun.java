@@ -96,6 +96,14 @@ final class FileRun implements Run {
     }
 
     @Override
+    public boolean mayContainEdge(long sortKey) {
+        int fileIndex = findFileIndex(sortKey);
+        KeyFilter filter =
+                fileIndex == lastKeys.length ? null : files.get(fileIndex).getFilter(KeyFilter.Kind.SORT_KEYS);
+        return filter == null ? Run.super.mayContainEdge(sortKey) : filter.mayContainKey(sortKey);
+    }
+
+    @Override
     public RunCursor openCursor(int readAheadBytes, long maxVersion) {
         return new FileCursor(this, readAheadBytes, maxVersion, partitioner);
     }

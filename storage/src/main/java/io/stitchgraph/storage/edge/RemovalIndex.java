@@ -2,6 +2,7 @@ package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -9,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A store's removals, indexed by what they match. Immutable. */
@@ -81,6 +83,28 @@ final class RemovalIndex {
         return versionRules;
     }
 
+    /** Returns whether a removal in (afterVersion, version] has a rule that lists neither edges nor nodes. */
+    boolean hasVersionRule(long afterVersion, long version) {
+        return versionRules.stream().anyMatch(rule -> rule.version() > afterVersion && rule.version() <= version);
+    }
+
+    /** Returns the edges that the removals in (afterVersion, version] list, each with its removal's version. */
+    Stream<VersionedEdge> streamListedEdges(long afterVersion, long version) {
+        return removals.stream()
+                .filter(removal -> removal.version() > afterVersion && removal.version() <= version)
+                .flatMap(removal -> removal.rules().stream()
+                        .flatMap(rule ->
+                                rule instanceof RemovalRule.Edges(List<Edge> edges) ? edges.stream() : Stream.empty())
+                        .map(edge -> new VersionedEdge(edge, removal.version())));
+    }
+
+    /** Returns the version of the last removal up to maxVersion that lists one of the nodes of entry, or 0. */
+    long findLastNodeListing(EdgeView entry, long maxVersion) {
+        return Math.max(
+                findLastListing(entry.array, entry.sourceOffset, entry.sourceLength, maxVersion),
+                findLastListing(entry.array, entry.targetOffset, entry.targetLength, maxVersion));
+    }
+
     /** Returns the version of the last removal, or 0. */
     long getLastVersion() {
         return lastVersion;
@@ -97,9 +121,7 @@ final class RemovalIndex {
 
     /** Returns the version of the last removal up to maxVersion that lists entry's edge or one of its nodes, or 0. */
     long findLastListing(EdgeView entry, long maxVersion) {
-        long nodeVersion = Math.max(
-                findLastListing(entry.array, entry.sourceOffset, entry.sourceLength, maxVersion),
-                findLastListing(entry.array, entry.targetOffset, entry.targetLength, maxVersion));
+        long nodeVersion = findLastNodeListing(entry, maxVersion);
         for (EntryListing listing = entriesBySortKey.get(entry.sortKey); listing != null; listing = listing.next()) {
             if (listing.version() <= maxVersion && listing.entry().compareEdge(entry) == 0) {
                 return Math.max(nodeVersion, listing.version());

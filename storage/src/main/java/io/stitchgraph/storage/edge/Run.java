@@ -4,6 +4,10 @@ package io.stitchgraph.storage.edge;
 interface Run {
     boolean mayContainSource(int sourceHash);
 
+    default boolean mayContainEdge(long sortKey) {
+        return mayContainSource(EdgeView.getSourceHash(sortKey));
+    }
+
     /**
      * Opens a cursor that reads at least readAheadBytes whenever it reads from disk. It may omit edges whose version
      * exceeds maxVersion.

@@ -70,7 +70,7 @@ final class SourceSeeker {
     /** Adds to entry the versions that any run has of its edge. */
     void addStoredVersions(EdgeView entry) {
         for (int index = 0; index < cursors.length; index++) {
-            if (runs.get(index).mayContainSource(EdgeView.getSourceHash(entry.sortKey))) {
+            if (runs.get(index).mayContainEdge(entry.sortKey)) {
                 RunCursor cursor = openCursor(index);
                 if (cursor.findEdge(entry)) {
                     for (int position = 0; position <= cursor.laterCount; position++) {

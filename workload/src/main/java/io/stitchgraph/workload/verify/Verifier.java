@@ -7,6 +7,7 @@ import io.stitchgraph.client.Component;
 import io.stitchgraph.client.ComponentsResult;
 import io.stitchgraph.client.ExportReader;
 import io.stitchgraph.client.ExportRecord;
+import io.stitchgraph.client.IncrementRecord;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.VersionedEdge;
@@ -70,6 +71,8 @@ public final class Verifier {
                 maxRecordVersion = Math.max(maxRecordVersion, record.version());
                 switch (record) {
                     case VersionedEdge edge -> graph.addEdge(edge.source(), edge.target());
+                    case IncrementRecord _ ->
+                        throw new IllegalStateException("a full export has a line of an increment");
                     case Block _ -> {}
                     case BareNode node -> graph.addNode(node.node());
                     case BanChange change -> {

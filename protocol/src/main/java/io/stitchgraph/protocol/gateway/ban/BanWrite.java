@@ -17,6 +17,7 @@ import io.stitchgraph.protocol.gateway.lookup.Blocks;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.gateway.read.VersionCheck;
+import io.stitchgraph.protocol.gateway.read.WriteFence;
 import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.WriteBatch;
@@ -205,7 +206,10 @@ public final class BanWrite extends Request<BanResult> {
             resolvedTargets[index] = new BanGroupRequest.Target(key, change.toByteArray());
             if (--pendingKeyCount == 0) {
                 firstResolvedVersion = Math.min(firstResolvedVersion, resolvedVersion);
-                sendAttempt(Arrays.asList(resolvedTargets), BanGroupRequest.NO_TICKET);
+                WriteFence.runIfAdmitted(
+                        services,
+                        BanWrite.this,
+                        () -> sendAttempt(Arrays.asList(resolvedTargets), BanGroupRequest.NO_TICKET));
             }
         }
 

@@ -13,6 +13,7 @@ import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.TimeRequest;
@@ -63,6 +64,7 @@ public final class Dispatcher implements GroupCaller {
                     || request.groupRequest() instanceof StageRequest
                     || request.groupRequest() instanceof TimeRequest
                     || request.groupRequest() instanceof GroupRequest.ChangeRestore
+                    || request.groupRequest() instanceof ImportRequest
                     || request.groupRequest() instanceof GroupRequest.ManageOperations
                     || request.groupRequest() instanceof GroupRequest.ChangePlacement;
             startNanos = nowNanos;

@@ -15,9 +15,11 @@ public abstract class Request<T> {
     private boolean isDone;
     private long startNanos;
     private long timeoutNanos;
+    private long importId;
 
     public Request(Callback<T> callback) {
         this.callback = callback;
+        importId = callback.getImportId();
     }
 
     public abstract void start();
@@ -34,10 +36,11 @@ public abstract class Request<T> {
         setTimeout(parent.startNanos, parent.timeoutNanos);
     }
 
-    /** Starts newChild with this request's timeout. It replaces an earlier child, and ends with this request at the latest. */
+    /** Starts newChild with this request's timeout and import. It replaces an earlier child, and ends with this request at the latest. */
     public final void startChild(Request<?> newChild) {
         child = newChild;
         newChild.inheritTimeout(this);
+        newChild.importId = importId;
         newChild.start();
     }
 
@@ -74,6 +77,10 @@ public abstract class Request<T> {
         if (admission != null && !isDone) {
             admission.releaseItems(admissionSlot, edgeCount, pairCount);
         }
+    }
+
+    public final long getImportId() {
+        return importId;
     }
 
     public final boolean isDone() {

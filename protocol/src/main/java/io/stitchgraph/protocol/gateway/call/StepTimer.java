@@ -76,4 +76,9 @@ public final class StepTimer<T> implements Callback<T> {
             callback.handleStepEnd(endedStep, endedStepNanos);
         }
     }
+
+    @Override
+    public long getImportId() {
+        return callback.getImportId();
+    }
 }

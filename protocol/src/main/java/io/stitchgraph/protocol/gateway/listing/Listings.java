@@ -4,8 +4,8 @@ import static io.stitchgraph.protocol.gateway.listing.ListingCursor.START;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BareNode;
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.LabeledNode;
-import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.api.BanEvent;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.ExportChunk.Section;
+import io.stitchgraph.protocol.api.Increment;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadMode;
@@ -126,8 +127,17 @@ public final class Listings {
     /** An export takes each shard in turn: its ban changes, edges and bare nodes, or its nodes. */
     public Read<ExportChunk> createExportRead(
             ReadMode mode, LongFunction<ExportChunk.Position> positionAt, Callback<ExportChunk> callback) {
-        return new Read<>(
-                services, mode, (read, version) -> readExportChunk(read, positionAt.apply(version)), callback);
+        Read.Body<ExportChunk> body = (read, version) -> {
+            ExportChunk.Position position = positionAt.apply(version);
+            if (position.getAfterVersion() == 0) {
+                readExportChunk(read, position); // The empty graph needs no history.
+            } else {
+                services.metadataBarrier()
+                        .runIfReadable(
+                                read, position.getAfterVersion(), version, () -> readExportChunk(read, position));
+            }
+        };
+        return new Read<>(services, mode, body, callback);
     }
 
     private <T> void readFirstPage(
@@ -197,11 +207,13 @@ public final class Listings {
             case NODES -> GroupRequest.Scan.Kind.ALL_NODES;
             case UNSHIPPED_EDGES -> GroupRequest.Scan.Kind.UNSHIPPED_EDGES;
             case SALVAGE -> GroupRequest.Scan.Kind.SALVAGE;
+            case REMOVED_NODES -> GroupRequest.Scan.Kind.REMOVED_NODES;
+            case REMOVED_EDGES -> GroupRequest.Scan.Kind.REMOVED_EDGES;
         };
         int shardId = position.shardId();
         var scan = new GroupRequest.Scan(
                 kind,
-                Labels.NONE,
+                position.getAfterVersion(),
                 kind == GroupRequest.Scan.Kind.SALVAGE ? 0 : position.version(),
                 position.shardPosition(),
                 GroupRequest.Scan.MAX_LIMIT);
@@ -247,6 +259,30 @@ public final class Listings {
                         List.of(),
                         nodes.items(),
                         advance(position, nodes.nextPosition()));
+            }
+            case REMOVED_NODES -> {
+                Slice<byte[]> keys = GroupRequest.Scan.decodeSlice(payload, ByteReader::readBytes);
+                yield new ExportChunk(
+                        version,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        advance(position, keys.nextPosition()),
+                        keys.items(),
+                        List.of());
+            }
+            case REMOVED_EDGES -> {
+                Slice<Edge> edges = GroupRequest.Scan.decodeSlice(payload, Edge::decode);
+                yield new ExportChunk(
+                        version,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        advance(position, edges.nextPosition()),
+                        List.of(),
+                        edges.items());
             }
             case SALVAGE -> {
                 Slice<SalvagedWrites> slice = GroupRequest.Scan.decodeSlice(payload, SalvagedWrites::decode);
@@ -294,7 +330,10 @@ public final class Listings {
                     : new ExportChunk.Position(version, shardId, lastShardId, section, next);
         }
         if (shardPosition != null) {
-            return new ExportChunk.Position(version, shardId, lastShardId, section, shardPosition);
+            return position.moveTo(shardId, section, shardPosition);
+        }
+        if (position.increment() != null) {
+            return advanceIncrement(position, position.increment());
         }
         if (section == Section.BAN_CHANGES || section == Section.EDGES) {
             Section nextSection = section == Section.EDGES ? Section.BARE_NODES : Section.EDGES;
@@ -304,5 +343,23 @@ public final class Listings {
         return shardId == lastShardId
                 ? null
                 : new ExportChunk.Position(version, shardId + 1, lastShardId, firstSection, START);
+    }
+
+    /** Returns the start of the next section. The heads of all shards precede their tails. */
+    private static ExportChunk.@Nullable Position advanceIncrement(ExportChunk.Position position, Increment increment) {
+        int shardId = position.shardId();
+        boolean isLastShard = shardId == position.lastShardId();
+        return switch (position.section()) {
+            case REMOVED_NODES -> position.moveTo(shardId, Section.REMOVED_EDGES, START);
+            case REMOVED_EDGES -> position.moveTo(shardId, Section.BAN_CHANGES, START);
+            case BAN_CHANGES -> {
+                if (!isLastShard) {
+                    yield position.moveTo(shardId + 1, Section.REMOVED_NODES, START);
+                }
+                yield increment.hasTail() ? position.moveTo(position.firstShardId(), Section.EDGES, START) : null;
+            }
+            case EDGES -> position.moveTo(shardId, Section.BARE_NODES, START);
+            default -> isLastShard ? null : position.moveTo(shardId + 1, Section.EDGES, START);
+        };
     }
 }

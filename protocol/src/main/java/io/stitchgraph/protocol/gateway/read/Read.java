@@ -5,12 +5,14 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.call.StepTimer;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
+import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.function.Function;
@@ -35,6 +37,9 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     private long confirmedNanos;
     private boolean hasNewConfirmation;
 
+    /** The state with which a stale read of a standby has selected its version, or null. */
+    private @Nullable ImportState standbyState;
+
     public Read(Services services, ReadMode mode, Body<T> body, Callback<T> callback) {
         var stepTimer = new StepTimer<>(services.context().platform(), services.clock(), callback);
         super(stepTimer);
@@ -44,7 +49,7 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         this.body = body;
     }
 
-    /** For a read that only selects or checks a version, and shows nothing of the graph. */
+    /** For a read that only selects or checks a version, and shows nothing of the graph. A standby answers it too. */
     Read<T> allowDuringRestore() {
         isRefusedDuringRestore = false;
         return this;
@@ -97,7 +102,13 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         }
         confirmedNanos = confirmation.sentNanos();
         if (!(mode instanceof ReadMode.Pinned(long pinnedVersion))) {
-            readAt(confirmation.version());
+            StreamMessage.Metadata metadata = services.context().view().getMetadata();
+            standbyState = mode instanceof ReadMode.Stale && isRefusedAsStandby() ? metadata.imports() : null;
+            // The lag of the state holds only from its own version on.
+            readAt(
+                    standbyState == null
+                            ? confirmation.version()
+                            : Math.max(confirmation.version(), metadata.version()));
         } else if (pinnedVersion <= confirmation.version()) {
             readPinned(pinnedVersion);
         } else {
@@ -153,6 +164,10 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
             }
             return;
         }
+        if (!(mode instanceof ReadMode.Pinned) && (standbyState != null || isRefusedAsStandby())) {
+            sendStandbyResult(createResult);
+            return;
+        }
         switch (mode) {
             case ReadMode.Fresh _ -> complete(createResult.apply(new ReadStamp(version, 0)));
             case ReadMode.Pinned _ -> complete(createResult.apply(new ReadStamp(version, ReadStamp.NO_LAG)));
@@ -169,6 +184,41 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
                     // Only the timeout ends the attempts: UNAVAILABLE would claim that a majority is lost.
                     confirmVersion();
                 }
+            }
+        }
+    }
+
+    private boolean isRefusedAsStandby() {
+        return isRefusedDuringRestore
+                && services.context().view().getMetadata().imports().isReadOnly();
+    }
+
+    /** The lag also counts from the confirmation, because a promotion may have followed it. */
+    private void sendStandbyResult(Function<ReadStamp, T> createResult) {
+        ServerContext context = services.context();
+        if (!(mode instanceof ReadMode.Stale(long maxLagMillis))) {
+            fail(
+                    ErrorCode.FAILED_PRECONDITION,
+                    context.view().getMetadata().imports().describeReadOnly() + ", and answers no fresh read");
+        } else if (standbyState == null) {
+            confirmVersion();
+        } else if (standbyState.applied().timeMillis() == 0) {
+            fail(
+                    ErrorCode.UNAVAILABLE,
+                    standbyState.describeReadOnly()
+                            + ", and its lag is unknown until 'stitchgraph replicate' has stored an increment");
+        } else {
+            long lagMillis = Math.max(
+                    standbyState.computeLagMillis(
+                                    context.platform().epochMillis().getAsLong())
+                            + 1,
+                    Math.ceilDiv(context.getNanoTime() - confirmedNanos, MILLISECOND));
+            if (lagMillis <= maxLagMillis) {
+                complete(createResult.apply(new ReadStamp(version, lagMillis)));
+            } else {
+                fail(
+                        ErrorCode.UNAVAILABLE,
+                        "this standby has lagMillis=%d, above maxLagMillis=%d".formatted(lagMillis, maxLagMillis));
             }
         }
     }

@@ -42,6 +42,10 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
 
     @Override
     public void start() {
+        if (isStandby()) {
+            startAttempt(mode, this::complete); // Only the read itself adds the lag of the replication.
+            return;
+        }
         ReadVersions.Confirmation confirmation = services.edgeVersions().selectVersion(mode);
         if (confirmation == null || services.gateway().metadataBarrier().isSkipped(confirmation.version())) {
             startAttempt(mode instanceof ReadMode.Stale ? ReadMode.FRESH : mode, this::complete);
@@ -49,7 +53,9 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
         }
         startAttempt(new ReadMode.Pinned(confirmation.version()), result -> {
             ReadStamp stamp = services.edgeVersions().createStamp(confirmation, mode);
-            if (stamp == null) {
+            if (isStandby()) {
+                start();
+            } else if (stamp == null) {
                 startAttempt(ReadMode.FRESH, this::complete);
             } else {
                 complete(new PathResult(result.path(), stamp));
@@ -60,6 +66,10 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
     @Override
     public void handleDone() {
         memory.release();
+    }
+
+    private boolean isStandby() {
+        return services.gateway().context().view().getMetadata().imports().isReadOnly();
     }
 
     private void startAttempt(ReadMode attemptMode, Consumer<PathResult> onResult) {

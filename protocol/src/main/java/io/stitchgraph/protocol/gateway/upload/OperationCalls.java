@@ -23,6 +23,7 @@ import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.read.ComponentReads;
+import io.stitchgraph.protocol.gateway.read.ImportCalls;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.gateway.read.TimeReads;
 import io.stitchgraph.protocol.message.GroupRequest;
@@ -61,8 +62,10 @@ public final class OperationCalls implements OperationService, RootCaller {
     private final Admission admission;
     private final Admission internalAdmission;
     private final Uploads uploads;
+    private final ImportCalls imports;
 
-    public OperationCalls(Services services) {
+    public OperationCalls(Services services, ImportCalls imports) {
+        this.imports = imports;
         this.services = services;
         admission = new Admission(services.context(), "calls about operations");
         internalAdmission = new Admission(services.context(), "calls about operations");
@@ -71,6 +74,12 @@ public final class OperationCalls implements OperationService, RootCaller {
 
     @Override
     public void startLoad(
+            String name, int partCount, LoadPart part, long timeoutMillis, Callback<OperationStatus> callback) {
+        imports.runIfAdmitted(
+                timeoutMillis, callback, remainingMillis -> joinLoad(name, partCount, part, remainingMillis, callback));
+    }
+
+    private void joinLoad(
             String name, int partCount, LoadPart part, long timeoutMillis, Callback<OperationStatus> callback) {
         var start = new OperationChange.Start(createDefinition(OperationKind.LOAD, name, 0, partCount), part);
         startOperation(start, timeoutMillis, callback, status -> {
@@ -141,6 +150,16 @@ public final class OperationCalls implements OperationService, RootCaller {
 
     @Override
     public void startRemoval(
+            String requestId, RemovalRequest request, long timeoutMillis, Callback<OperationStatus> callback) {
+        LongConsumer start = remainingMillis -> selectRemovalRule(requestId, request, remainingMillis, callback);
+        if (request.isDryRun()) {
+            start.accept(timeoutMillis);
+        } else {
+            imports.runIfAdmitted(timeoutMillis, callback, start);
+        }
+    }
+
+    private void selectRemovalRule(
             String requestId, RemovalRequest request, long timeoutMillis, Callback<OperationStatus> callback) {
         LongSupplier remainingMillis = startTimeout(timeoutMillis);
         boolean blocks = request.selector() instanceof RemovalRequest.Nodes nodes && nodes.blocks();
@@ -213,6 +232,12 @@ public final class OperationCalls implements OperationService, RootCaller {
     public void addBlocks(String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback) {
         changeBlocks(
                 OperationKind.BLOCK, requestId, _ -> new BlockChange(true, List.of(group)), timeoutMillis, callback);
+    }
+
+    @Override
+    public void removeBlocks(
+            String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback) {
+        changeBlocks(OperationKind.UNBLOCK, requestId, blocks -> blocks.createUnblock(group), timeoutMillis, callback);
     }
 
     @Override
@@ -301,6 +326,18 @@ public final class OperationCalls implements OperationService, RootCaller {
     }
 
     private void changeBlocks(
+            OperationKind kind,
+            String requestId,
+            Function<BlockList, BlockChange> createChange,
+            long timeoutMillis,
+            Callback<OperationStatus> callback) {
+        imports.runIfAdmitted(
+                timeoutMillis,
+                callback,
+                remainingMillis -> logBlockChange(kind, requestId, createChange, remainingMillis, callback));
+    }
+
+    private void logBlockChange(
             OperationKind kind,
             String requestId,
             Function<BlockList, BlockChange> createChange,

@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.gateway.call.StepTimer;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.NodeReader;
 import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.gateway.read.WriteFence;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import java.util.List;
 import java.util.Objects;
@@ -131,6 +132,16 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
         } else {
             lookupVersion = services.context().view().getLatestVersion();
         }
+        if (WriteFence.isOpen(services, this)) {
+            appendParts();
+        } else {
+            WriteFence.runIfAdmitted(services, this, this::appendParts);
+        }
+        return true;
+    }
+
+    private void appendParts() {
+        Resolution round = getResolution();
         defaultShardId = appends.getSelector()
                 .findDefaultShard(round.getKeys(), services.clock().getNanoTime());
         int shardId = appends.getSelector().selectShard(defaultShardId);
@@ -138,7 +149,6 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
         for (int part = 0; part < pendingPartCount; part++) {
             appends.addPart(shardId, this, part);
         }
-        return true;
     }
 
     @Override

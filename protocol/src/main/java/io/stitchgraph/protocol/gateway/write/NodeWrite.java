@@ -13,6 +13,7 @@ import io.stitchgraph.protocol.gateway.lookup.Blocks;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
 import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.gateway.read.WriteFence;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
@@ -114,9 +115,12 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
                 GraphChanges.writePair(changes, node, node);
                 resolvedVersion = Math.min(resolvedVersion, readVersion);
             }
-            if (++resolvedCount < shardKeys.size()) {
-                return;
+            if (++resolvedCount == shardKeys.size()) {
+                WriteFence.runIfAdmitted(services, NodeWrite.this, () -> appendChanges(readVersion));
             }
+        }
+
+        private void appendChanges(long readVersion) {
             if (changes.getLength() == 0) {
                 finishPart(readVersion);
             } else {

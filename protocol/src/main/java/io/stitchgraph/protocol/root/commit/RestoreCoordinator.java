@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.root.commit;
 
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ImportStep;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
@@ -85,6 +86,11 @@ final class RestoreCoordinator {
         VersionGap gap = null;
         if (restore != null && (step instanceof RestoreStep.End || restore.isComplete())) {
             LOGGER.info("restore {} ends {}", restore.id(), restore.isComplete() ? "with all files" : "by request");
+            RestoreState.Export export = restore.findOnlyExport();
+            if (export != null) {
+                commandQueue.accept(new RootCommand.ChangeImport(
+                        new ImportStep.RecordRestore(export.clusterId(), export.version())));
+            }
             gap = VersionGap.createAfter(
                     findLastReadableVersion(restore),
                     Math.max(state.getVersion(), restore.newestVersion()),

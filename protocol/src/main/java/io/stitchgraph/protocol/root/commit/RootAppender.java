@@ -102,13 +102,17 @@ final class RootAppender {
         entryBuffer.writeByte(RootState.ENTRY_FORMAT_VERSION);
         int commandCount = 0;
         for (RootCommand command : queue) {
-            if (commandCount > 0 && (command.needsOwnEntry() || queue.getFirst().needsOwnEntry())) {
+            boolean isOwnGap = command instanceof RootCommand.SkipVersions
+                    && queue.getFirst().mayPrecedeGap();
+            if (commandCount > 0
+                    && !isOwnGap
+                    && (command.needsOwnEntry() || queue.getFirst().needsOwnEntry())) {
                 break;
             }
             MessageCodec.encode(command, entryBuffer);
             commandCount++;
-            // A step of a restore and its gap must share an entry.
-            if (entryBuffer.getLength() >= MAX_ENTRY_BYTES && !(command instanceof RootCommand.SetRestore)) {
+            // A step of a restore or an import and its gap must share an entry.
+            if (entryBuffer.getLength() >= MAX_ENTRY_BYTES && !command.mayPrecedeGap()) {
                 break;
             }
         }

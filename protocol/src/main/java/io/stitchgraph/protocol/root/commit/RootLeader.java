@@ -13,6 +13,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.coordinator.OperationLeader;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.VersionAssignment;
@@ -44,6 +45,7 @@ public final class RootLeader {
     private final PlacementChanger placements;
     private final OverviewPublisher overviews;
     private final RestoreCoordinator restores;
+    private final ImportCoordinator imports;
     private final StageCoordinator stages;
     private final OperationLeader operations;
     private final ExpiryScheduler expiries;
@@ -65,6 +67,7 @@ public final class RootLeader {
         versions = new VersionPublisher(context, state, publisher, term);
         placements = new PlacementChanger(context, state, appender);
         restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
+        imports = new ImportCoordinator(context, state, appender::enqueueCommand);
         stages = new StageCoordinator(context, state, appender::enqueueCommand, versions::requestShipping);
         operations = new OperationLeader(
                 context,
@@ -196,6 +199,10 @@ public final class RootLeader {
         restores.handleStep(caller, step);
     }
 
+    public void handleImportRequest(Caller caller, ImportRequest request) {
+        imports.handleRequest(caller, request.step());
+    }
+
     public void manageOperations(Caller caller, OperationRequest request) {
         if (request instanceof OperationRequest.ReadRemovals(long id)) {
             caller.sendResult(
@@ -225,6 +232,7 @@ public final class RootLeader {
         versions.publishChanges(changes);
         times.handleApplied(changes);
         restores.answerAppliedSteps();
+        imports.handleApplied();
         placements.answerAppliedChanges();
         if (operations.handleApplied(changes.operationChangeCount())) {
             maintenance.runSoon();

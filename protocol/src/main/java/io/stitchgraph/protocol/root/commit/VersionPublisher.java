@@ -117,10 +117,11 @@ final class VersionPublisher {
         long version = state.getVersion();
         if (!state.getMetadata().idEpochs().isEmpty()
                 && (!publishedMetadata.coversVersion(version + VersionGap.MIN_DISTANCE / 2)
+                        || !publishedMetadata.imports().equals(state.getImports())
                         || !Objects.equals(
                                 publishedMetadata.content().restore(),
                                 state.getMetadata().restore()))) {
-            publishedMetadata = new StreamMessage.Metadata(version, state.getMetadata());
+            publishedMetadata = new StreamMessage.Metadata(version, state.getMetadata(), 0, state.getImports());
             context.send(context.serverId(), publishedMetadata);
             publisher.publishMessage(publishedMetadata);
         }

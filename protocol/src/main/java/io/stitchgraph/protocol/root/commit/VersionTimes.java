@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.root.commit;
 
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.VersionTime;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
@@ -88,7 +89,10 @@ public final class VersionTimes {
     long findPeriod(long epochMillis) {
         List<Long> periodVersions = state.getPeriodVersions();
         int count = TimeSamples.countWhile(periodVersions, version -> findTime(version - 1) < epochMillis);
-        return count == 0 ? 0 : periodVersions.get(count - 1);
+        long periodVersion = count == 0 ? 0 : periodVersions.get(count - 1);
+        // An increment has no repeats, so each copied edge counts as seen at the last step of an import.
+        ImportState imports = state.getImports();
+        return imports.isReadOnly() || periodVersion <= imports.fenceVersion() ? 0 : periodVersion;
     }
 
     /** readings has what the clock of each server with a recent report shows now. */

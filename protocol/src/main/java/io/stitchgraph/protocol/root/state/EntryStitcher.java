@@ -6,6 +6,8 @@ import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.ImportState;
+import io.stitchgraph.protocol.api.ImportStep;
 import io.stitchgraph.protocol.block.BlockChange;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.message.RootCommand;
@@ -41,6 +43,7 @@ final class EntryStitcher {
             RootStage stage,
             BlockList blocks,
             RemovalTable removals,
+            ImportState imports,
             @Nullable StitchResult stageEffects,
             @Nullable String mismatch) {}
 
@@ -52,6 +55,7 @@ final class EntryStitcher {
     private RootStage stage;
     private BlockList blocks;
     private RemovalTable removals;
+    private ImportState imports;
     private boolean hasAcceptedReport;
     private @Nullable String mismatch;
 
@@ -62,7 +66,9 @@ final class EntryStitcher {
             OperationTable operations,
             RootStage stage,
             BlockList blocks,
-            RemovalTable removals) {
+            RemovalTable removals,
+            ImportState imports) {
+        this.imports = imports;
         this.removals = removals;
         this.stage = stage;
         this.blocks = blocks;
@@ -110,6 +116,7 @@ final class EntryStitcher {
             if (assignedReports.size() < reportCount) {
                 decodeReports(assignedReports, buffer);
             }
+            imports = imports.recordWrite();
             boolean isReleasedEntry = ((RootCommand.Report) assignedReports.getFirst()).leaderTerm() == 0;
             stitcher.stitchVersion(++version, buffer, /* rotatesSummaries= */ !isReleasedEntry);
             if (version % HEAVY_REPEAT_PERIOD == 0) {
@@ -129,6 +136,7 @@ final class EntryStitcher {
                 stage,
                 blocks,
                 removals,
+                imports,
                 stageEffects,
                 mismatch);
     }
@@ -153,6 +161,7 @@ final class EntryStitcher {
         }
         version++;
         stage = change.stage();
+        imports = step instanceof StageRequest.AnySwitch ? imports.recordWrite() : imports;
         operations = change.operations();
         if (step instanceof StageRequest.SwitchRemoval removal) {
             removals = removals.withLastVersion(version);
@@ -168,6 +177,7 @@ final class EntryStitcher {
                 && (request.change().blocks() || blocks.isCoveredBy(request.change()))) {
             BlockChange change = blocks.selectEffective(request.change());
             blocks = blocks.withChange(++version, change);
+            imports = imports.recordWrite();
             operations = operations.addDoneOperation(
                     request.definition(),
                     new OperationResult(version, Map.of("nodeCount", (long) change.countHashes()), List.of()));
@@ -186,8 +196,8 @@ final class EntryStitcher {
                     mismatch = request + " does not continue version=" + version;
                 }
                 version = gap.nextVersion();
-                // A gap follows a step of a restore, or else a recovery.
-                if (resolved.isEmpty() || !(resolved.getLast() instanceof RootCommand.SetRestore)) {
+                // A gap follows a step of a restore or an import, or else a recovery.
+                if (resolved.isEmpty() || !resolved.getLast().mayPrecedeGap()) {
                     operations = operations.applyRecovery(gap.lastReadableVersion(), version);
                 }
                 resolved.add(new RootCommand.SkipVersions(gap));
@@ -195,6 +205,9 @@ final class EntryStitcher {
                 version += other instanceof RootCommand.SetRestore || other instanceof RootCommand.StartPeriod ? 1 : 0;
                 if (other instanceof RootCommand.RaiseClusterVersion) {
                     stitcher.enableFlags();
+                }
+                if (other instanceof RootCommand.ChangeImport(ImportStep step)) {
+                    imports = imports.applyStep(step, ++version, stitcher.getNodeCount() == 0 && blocks.isEmpty());
                 }
                 resolved.add(other);
             } else if (command instanceof RootCommand.ChangeOperation(OperationChange.ChangeBlocks request)) {
@@ -218,7 +231,7 @@ final class EntryStitcher {
         hasAcceptedReport = true;
         cutIndexes[report.shardId()] = report.toIndex();
         // A blocked node is absent, so any write that names it has its key. The gateway's next attempt skips it.
-        boolean isExpired = report.resolvedVersion() < stitcher.getWindowFloor()
+        boolean isExpired = report.resolvedVersion() < Math.max(stitcher.getWindowFloor(), imports.fenceVersion())
                 || (!blocks.isEmpty()
                         && GraphChanges.containsNewKey(
                                 report.changes().openReader(), key -> blocks.containsKey(key, blockHasher)));

@@ -4,6 +4,8 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ImportState;
+import io.stitchgraph.protocol.api.ImportStep;
 import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.message.RootCommand;
@@ -44,10 +46,14 @@ final class MetadataState {
     private RemovalTable removals = RemovalTable.EMPTY;
     private Settings settings = Settings.NONE;
     private List<Long> periodVersions = List.of();
+    private ImportState imports = ImportState.NONE;
     private int clusterVersion;
     private long upgradeVersion;
     /** Counts from this object's creation. Only the leader uses it, to match its steps with their commits. */
     private long restoreStepCount;
+
+    /** Like restoreStepCount, for the steps that callers have requested. */
+    private long importStepCount;
 
     /** Creates the state of a new root, or of one that release 0.3.0 has stored. */
     MetadataState(List<VersionGap> gaps, long version, int[] sequences) {
@@ -76,6 +82,7 @@ final class MetadataState {
         state.removals = formatVersion == 1 ? RemovalTable.EMPTY : RemovalTable.decode(reader);
         state.settings = formatVersion == 1 ? Settings.NONE : Settings.decode(reader);
         state.periodVersions = formatVersion == 1 ? List.of() : reader.readList(ByteReader::readVarint);
+        state.imports = formatVersion == 1 ? ImportState.NONE : ImportState.decode(reader);
         return state;
     }
 
@@ -90,6 +97,7 @@ final class MetadataState {
         removals.encode(writer);
         settings.encode(writer);
         writer.writeList(periodVersions, (version, output) -> output.writeVarint(version));
+        imports.encode(writer);
     }
 
     int getClusterVersion() {
@@ -126,6 +134,18 @@ final class MetadataState {
 
     void setRemovals(RemovalTable removals) {
         this.removals = removals;
+    }
+
+    ImportState getImports() {
+        return imports;
+    }
+
+    void setImports(ImportState imports) {
+        this.imports = imports;
+    }
+
+    long getImportStepCount() {
+        return importStepCount;
     }
 
     RootStage getStage() {
@@ -171,6 +191,8 @@ final class MetadataState {
                 metadata = metadata.withRestore(change.restore());
                 restoreStepCount++;
             }
+            case RootCommand.ChangeImport(ImportStep step) ->
+                importStepCount += step instanceof ImportStep.RecordRestore ? 0 : 1;
             case RootCommand.SkipVersions(VersionGap gap) -> applyGap(gap);
             case RootCommand.RaiseClusterVersion raise -> {
                 LabelCounts counts = recentCounts.getLast();

@@ -6,6 +6,7 @@ import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.Counter;
@@ -100,7 +101,8 @@ public final class RootState {
                 metadata.getOperations(),
                 metadata.getStage(),
                 metadata.getBlocks(),
-                metadata.getRemovals());
+                metadata.getRemovals(),
+                metadata.getImports());
         windowBytes = stitcher.getWindowBytes();
     }
 
@@ -161,6 +163,14 @@ public final class RootState {
     /** Returns the first version of each period of expiry, ascending. The first period starts at 0, which is not listed. */
     public List<Long> getPeriodVersions() {
         return metadata.getPeriodVersions();
+    }
+
+    public ImportState getImports() {
+        return metadata.getImports();
+    }
+
+    public long getImportStepCount() {
+        return metadata.getImportStepCount();
     }
 
     public RootStage getStage() {
@@ -242,6 +252,7 @@ public final class RootState {
         metadata.setStage(result.stage());
         metadata.setBlocks(result.blocks());
         metadata.setRemovals(result.removals());
+        metadata.setImports(result.imports());
         if (version > previousVersion) {
             metadata.recordVersion(version, result.labelSequences());
         }

@@ -95,8 +95,8 @@ final class BanChangeScan {
                 REPEATS_PREFIX,
                 0,
                 REPEATS_PREFIX.length)) {
-            Slice<BanChange> changes =
-                    Objects.requireNonNull(labels.get()).listBanChanges(scan.version(), position, scan.limit());
+            Slice<BanChange> changes = Objects.requireNonNull(labels.get())
+                    .listBanChanges(scan.getAfterVersion(), scan.version(), position, scan.limit());
             store.addNotes(
                     new Slice<>(changes.items(), Objects.requireNonNullElse(changes.nextPosition(), REPEATS_PREFIX)),
                     callback);

@@ -37,13 +37,15 @@ final class BareNodeScan {
         this.callback = callback;
     }
 
-    void start(LabelIndex index, byte[] position) {
-        Slice<LabeledNode> nodes = index.listNodes(version, position, EdgeStore.MAX_SOURCE_COUNT);
+    /** Lists only the nodes whose first version follows afterVersion. */
+    void start(LabelIndex index, long afterVersion, byte[] position) {
+        Slice<LabeledNode> nodes = index.listNodes(afterVersion, version, position, EdgeStore.MAX_SOURCE_COUNT);
         nextPosition = nodes.nextPosition();
         dropNodesWithEdges(nodes.items().stream()
                 .filter(node -> mayBeAlone(index, node)
                         && index.findLastBanChanges(node.key(), version).equals(BanDecision.NONE))
                 .map(node -> new BareNode(node.key(), index.findFirstVersion(node.key(), version)))
+                .filter(node -> node.version() > afterVersion)
                 .toList());
     }
 

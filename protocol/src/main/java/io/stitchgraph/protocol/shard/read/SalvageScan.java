@@ -127,7 +127,7 @@ public final class SalvageScan {
                                 log.getEdgeStore(),
                                 labelVersion,
                                 nodes -> sendItems(nodes, SalvagedWrites::wrapBareNodes))
-                        .start(index, start);
+                        .start(index, 0, start);
         }
     }
 

@@ -30,6 +30,7 @@ import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.ReadPriority;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -80,6 +81,8 @@ public final class ShardScanner {
                 || scan.kind() == GroupRequest.Scan.Kind.ALL_EDGES
                 || scan.kind() == GroupRequest.Scan.Kind.NOTED_BAN_CHANGES
                 || scan.kind() == GroupRequest.Scan.Kind.BARE_NODES
+                || scan.kind() == GroupRequest.Scan.Kind.REMOVED_NODES
+                || scan.kind() == GroupRequest.Scan.Kind.REMOVED_EDGES
                 || scan.kind() == GroupRequest.Scan.Kind.NEIGHBORS
                 || scan.kind() == GroupRequest.Scan.Kind.HUBS;
         runWhenReadable(caller, scan.version(), readsEdges, () -> runScan(caller, scan));
@@ -190,7 +193,10 @@ public final class ShardScanner {
         if (!startScan(caller, scan.version())) {
             return;
         }
-        if (scan.kind() == GroupRequest.Scan.Kind.SUMMARY) {
+        if (scan.getAfterVersion() > 0
+                && scan.getAfterVersion() < context.view().getOldestVersion()) {
+            sendPayload(caller, null); // The gateway answers VERSION_EXPIRED once it knows the oldest version.
+        } else if (scan.kind() == GroupRequest.Scan.Kind.SUMMARY) {
             follower.getLabels()
                     .searchSummary(scan.label(), scan.version(), found -> sendSlice(caller, found, Summary::encode));
         } else if (scan.kind() == GroupRequest.Scan.Kind.CHANGES) {
@@ -263,7 +269,28 @@ public final class ShardScanner {
                                     log.getEdgeStore(),
                                     scan.version(),
                                     nodes -> sendSlice(caller, nodes, BareNode::encode))
-                            .start(index, scan.position());
+                            .start(index, scan.getAfterVersion(), scan.position());
+                case REMOVED_NODES ->
+                    sendSlice(
+                            caller,
+                            scan.getAfterVersion() == 0
+                                            || log.getEdgeStore().getLastRemovalVersion() <= scan.getAfterVersion()
+                                    ? new Slice<byte[]>(List.of(), null)
+                                    : index.listRemovedNodes(
+                                            scan.getAfterVersion(), scan.version(), scan.position(), scan.limit()),
+                            (key, writer) -> writer.writeBytes(key));
+                case REMOVED_EDGES ->
+                    log.getEdgeStore()
+                            .scanRemovedEdges(
+                                    index.getShardId(),
+                                    scan.getAfterVersion(),
+                                    scan.version(),
+                                    scan.position(),
+                                    scan.limit(),
+                                    edges -> sendSlice(
+                                            caller,
+                                            edges,
+                                            (removed, writer) -> removed.edge().encode(writer)));
                 case NODE_BAN_CHANGES ->
                     BanChangeScan.readHistory(
                             index,
@@ -303,7 +330,8 @@ public final class ShardScanner {
                             .readEdges();
                 default ->
                     log.getEdgeStore()
-                            .scanEdges(
+                            .scanNewEdges(
+                                    scan.getAfterVersion(),
                                     scan.version(),
                                     scan.position(),
                                     scan.limit(),

@@ -1,0 +1,176 @@
+package io.stitchgraph.cli.importer;
+
+import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
+import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.cli.Main;
+import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.cluster.TestPorts;
+import io.stitchgraph.client.BanOptions;
+import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.OperationStatus;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.Removal;
+import io.stitchgraph.client.ReplicationStatus;
+import io.stitchgraph.client.StitchgraphClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Increments from one real cluster into another, which has another number of shards. */
+class IncrementIT extends RestoreTestBase {
+    private LocalCluster copy;
+    private StitchgraphClient copyClient;
+    private long baseVersion;
+
+    @BeforeEach
+    void restoreCopy() throws Exception {
+        copy = LocalCluster.start(directory.resolve("other"), 1, 3, TestPorts.reserveRange());
+        copyClient = new StitchgraphClient(new ClientOptions(copy.getUrls()).setTimeout(Duration.ofSeconds(60)));
+        client.writeEdges(IntStream.range(0, 30)
+                .mapToObj(index -> new Edge("account:" + index, "card:" + index / 3))
+                .toList());
+        client.writeBans(List.of("account:1", "account:2", "account:3"), true);
+        runSuccessfully(cluster, "remove", "nodes", "address:old", "--block", "--yes");
+        baseVersion = client.readVersion();
+        runSuccessfully(copy, "import", exportGraph("full.jsonl", "--version=" + baseVersion));
+    }
+
+    @AfterEach
+    void deleteCopy() throws Exception {
+        copyClient.close();
+        copy.delete();
+    }
+
+    @Test
+    void appliesUnbansRemovalsAndBlocksInChainOfIncrements() throws Exception {
+        client.writeBans(List.of("account:1"), false);
+        client.changeBans(List.of("account:2", "account:4"), true, BanOptions.NONE.withReason("ring"));
+        client.writeBans(List.of("account:temporary"), true);
+        client.writeBans(List.of("account:temporary"), false);
+        client.writeNodes(List.of("account:bare"));
+        runRemoval(Removal.ofNodes(List.of("account:3", "card:5"), false));
+        runRemoval(Removal.ofEdges(List.of(new Edge("account:6", "card:2"), new Edge("account:7", "card:2")))
+                .withIsolatedNodes());
+        runRemoval(Removal.ofNodes(List.of("card:9"), true));
+        client.unblockNodes(List.of("address:old"));
+        long middleVersion = client.writeEdges(List.of(
+                new Edge("account:3", "address:old"),
+                new Edge("account:7", "card:2"),
+                new Edge("account:0", "card:0")));
+        String first = exportGraph("first.jsonl.gz", "--after-version=" + baseVersion, "--version=" + middleVersion);
+        runRemoval(Removal.ofVersions(middleVersion, middleVersion));
+        runSuccessfully(cluster, "import", "--bulk", writeFile(List.of("account:50,card:50", "account:0,card:50")));
+        String second = exportGraph("second", "--after-version=" + middleVersion, "--per-shard");
+
+        assertThat(runCommand(copy, "import", second).error()).contains("ended at version " + baseVersion);
+        assertThat(runSuccessfully(copy, "import", first).output()).contains("imported the increment", ": 2 edges");
+        ExportedGraph.readFrom(copyClient, ReadMode.FRESH)
+                .assertEqualTo(ExportedGraph.readFrom(client, ReadMode.pinned(middleVersion)));
+        assertThat(runSuccessfully(copy, "import", second, first).output()).contains("already had", "imported");
+        ExportedGraph.readFrom(copyClient, ReadMode.FRESH)
+                .assertEqualTo(ExportedGraph.readFrom(client, ReadMode.FRESH));
+    }
+
+    @Test
+    void refusesDamagedInputAndClusterWithOtherWrite() throws Exception {
+        client.writeBans(List.of("account:1"), false);
+        client.writeEdges(List.of(new Edge("account:1", "card:8")));
+        String increment = exportGraph("increment.jsonl", "--after-version=" + baseVersion);
+        List<String> lines = Files.readAllLines(Path.of(increment));
+        String shards = exportGraph("shards", "--after-version=" + baseVersion, "--per-shard");
+
+        for (List<String> arguments : List.of(
+                List.of(writeFile(lines.subList(0, 3))),
+                List.of(writeFile(List.of(lines.get(0), lines.get(2), lines.get(3)))),
+                List.of(writeFile(List.of(lines.get(0), lines.get(2), lines.get(1), lines.get(3)))),
+                List.of(writeFile(lines.subList(1, 4))),
+                List.of(writeFile(Collections.nCopies(2, String.join("\n", lines)))),
+                List.of(shards + "/shard-0000.jsonl"),
+                List.of(increment, directory.resolve("full.jsonl").toString()),
+                List.of(increment, "--merge"))) {
+            assertThat(runCommand(
+                                    copy,
+                                    Stream.concat(Stream.of("import"), arguments.stream())
+                                            .toArray(String[]::new))
+                            .exitCode())
+                    .as(arguments.toString())
+                    .isNotZero();
+        }
+        assertThat(runCommand(copy, "import", "--merge", writeFile(lines.subList(1, 4)))
+                        .error())
+                .contains("increment");
+        assertThat(copyClient.readReplication().state()).isEqualTo(ReplicationStatus.State.RESTORED);
+        assertThat(runCommand(cluster, "export", "--after-version=" + (baseVersion + 1000))
+                        .error())
+                .contains("is above version");
+
+        copyClient.writeBans(List.of("account:9"), true);
+        assertThat(runCommand(copy, "import", increment).error()).contains("has taken another write");
+    }
+
+    @Test
+    void resumesInterruptedImportFromPipe() throws Exception {
+        runRemoval(Removal.ofNodes(List.of("account:1"), false));
+        client.writeBans(List.of("account:1"), true);
+        client.writeEdges(List.of(new Edge("account:1", "card:8")));
+        String increment = exportGraph("increment.jsonl", "--after-version=" + baseVersion);
+        try (var proxy = new InterceptingProxy(copy.getUrls().getFirst(), path -> !path.equals("/v1/edges"))) {
+            assertThat(runCommand(proxy.getUrl(), "import", "--no-discovery", increment)
+                            .error())
+                    .contains("read-only until the same command");
+        }
+        assertThat(runCommand(copy, "ban", "account:9").error()).contains("imports an increment");
+
+        try (var _ = new StandardInput(Files.readAllLines(Path.of(increment)))) {
+            runSuccessfully(copy, "import");
+        }
+
+        ExportedGraph.readFrom(copyClient, ReadMode.FRESH)
+                .assertEqualTo(ExportedGraph.readFrom(client, ReadMode.FRESH));
+    }
+
+    @Test
+    void restoredClusterBecomesStandby() {
+        client.writeBans(List.of("account:1"), false);
+
+        assertThat(Main.createCommandLine()
+                        .execute(
+                                "replicate",
+                                "--once",
+                                "--from=" + cluster.getUrls().getFirst(),
+                                "--to=" + copy.getUrls().getFirst()))
+                .isZero();
+
+        assertThat(copyClient
+                        .readComponent("account:1", ReadMode.stale(60_000))
+                        .component()
+                        .banned())
+                .isFalse();
+        assertThat(runSuccessfully(copy, "status").output()).contains("HEALTHY", "behind its source");
+    }
+
+    private void runRemoval(Removal removal) {
+        assertThat(client.awaitOperation(client.startRemoval(removal).operationId(), _ -> {})
+                        .state())
+                .isEqualTo(OperationStatus.State.DONE);
+    }
+
+    private String exportGraph(String name, String... options) {
+        String file = directory.resolve(name).toString();
+        runSuccessfully(
+                cluster,
+                Stream.concat(Stream.of("export", "--output", file), Stream.of(options))
+                        .toArray(String[]::new));
+        return file;
+    }
+}
