@@ -9,11 +9,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 /**
  * The uncommitted entries of a leader, and when it may append another that is not full. With one entry in flight, a
  * write waits half a commit on average before its own begins. A second entry, once the first is halfway, halves that
- * wait. Four halve it again, which pays for their frames only if the loop has its own core, in a cluster without relays or
- * paced links (journal/event-loops.md). Owned by the event loop.
+ * wait. Four halve it again, which pays for their frames only if the loop has its own core and its links are not paced
+ * (journal/event-loops.md). In a cluster with relays, a shard's entry has only a few writes, so it keeps to one
+ * (journal/fewer-packets.md). Owned by the event loop.
  */
 public final class EntryPipeline {
     private final ServerContext context;
+    private final TimedStep commitStep;
     private final DurationHistogram commitDurations;
     private final LongArrayFIFOQueue appendNanos = new LongArrayFIFOQueue();
     private final LatencyEstimate commitLatency = new LatencyEstimate(20 * MILLISECOND);
@@ -26,6 +28,7 @@ public final class EntryPipeline {
     public EntryPipeline(ServerContext context, TimedStep commitStep) {
         commitDurations = context.platform().stepDurations().getHistogram(commitStep);
         this.context = context;
+        this.commitStep = commitStep;
     }
 
     public int getEntryCount() {
@@ -34,15 +37,18 @@ public final class EntryPipeline {
 
     /** No timer marks the end of the spacing: the next write to arrive finds it passed, or else the commit comes first. */
     public boolean hasCapacity() {
-        int maxCount = context.platform().loop().hasOwnCore()
-                        && !context.view().hasRelays()
-                        && !context.messenger().isPacing()
-                ? 4
-                : 2;
+        int maxCount = computeMaxCount();
         return appendNanos.isEmpty()
                 || (appendNanos.size() < maxCount
                         && context.getNanoTime() - appendNanos.lastLong()
                                 >= commitLatency.getAverageNanos() / maxCount);
+    }
+
+    private int computeMaxCount() {
+        if (context.view().hasRelays()) {
+            return commitStep == TimedStep.SHARD_COMMIT ? 1 : 2;
+        }
+        return context.platform().loop().hasOwnCore() && !context.messenger().isPacing() ? 4 : 2;
     }
 
     public void recordAppend() {
