@@ -69,7 +69,15 @@ final class ExchangeChecker {
             }
         }
         oracle.checkBanWrite(
-                new BanWrite(keys, Json.getBoolean(body, "banned"), basedOnVersion, skippedKeys, outcome), exchange);
+                new BanWrite(
+                        keys,
+                        Json.getBoolean(body, "banned"),
+                        basedOnVersion,
+                        skippedKeys,
+                        outcome,
+                        "",
+                        !result.path("blockedNodes").isEmpty()),
+                exchange);
     }
 
     private void checkEdgeWrite(Exchange exchange, List<Edge> edges, Outcome outcome) {

@@ -41,7 +41,7 @@ final class BanChecker {
                     Math.min(first.priorObservedVersion(), second.priorObservedVersion()),
                     earliest.version());
             return new Request(
-                    new BanWrite(write.keys(), write.banned(), write.basedOnVersion(), List.of(), outcome, ""),
+                    new BanWrite(write.keys(), write.banned(), write.basedOnVersion(), List.of(), outcome),
                     outcome.version(),
                     true,
                     evidence);
@@ -59,7 +59,9 @@ final class BanChecker {
         long getFirstVersion() {
             Outcome outcome = write.outcome();
             long exactVersion =
-                    outcome.isAcknowledged() && write.keys().size() == 1 && !hasCopies ? outcome.version() : 0;
+                    outcome.isAcknowledged() && write.keys().size() == 1 && !write.hasBlockedKeys() && !hasCopies
+                            ? outcome.version()
+                            : 0;
             return Math.max(exactVersion, outcome.priorObservedVersion() + 1);
         }
     }

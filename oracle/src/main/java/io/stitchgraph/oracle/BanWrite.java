@@ -7,6 +7,7 @@ import java.util.OptionalLong;
  * A request to ban or unban keys, and its result.
  *
  * @param idempotencyKey the same in the copies of one request, or empty
+ * @param hasBlockedKeys the request had further keys, which keys and skippedKeys omit
  */
 public record BanWrite(
         List<String> keys,
@@ -14,10 +15,11 @@ public record BanWrite(
         OptionalLong basedOnVersion,
         List<String> skippedKeys,
         Outcome outcome,
-        String idempotencyKey) {
+        String idempotencyKey,
+        boolean hasBlockedKeys) {
     /** Creates a request without copies. */
     public BanWrite(
             List<String> keys, boolean banned, OptionalLong basedOnVersion, List<String> skippedKeys, Outcome outcome) {
-        this(keys, banned, basedOnVersion, skippedKeys, outcome, "");
+        this(keys, banned, basedOnVersion, skippedKeys, outcome, "", false);
     }
 }

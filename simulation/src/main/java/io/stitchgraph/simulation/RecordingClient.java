@@ -165,7 +165,8 @@ final class RecordingClient {
                             basedOnVersion,
                             skippedKeys,
                             outcome,
-                            idempotencyKey));
+                            idempotencyKey,
+                            !result.blockedKeys().isEmpty()));
             result.blockedKeys().stream()
                     .map(Keys::decodeKey)
                     .forEach(key ->

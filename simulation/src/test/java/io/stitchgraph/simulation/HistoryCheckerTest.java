@@ -162,9 +162,27 @@ class HistoryCheckerTest {
         for (long step : new long[] {4, 5}) {
             history.banWrites()
                     .add(new BanWrite(
-                            List.of("x"), true, OptionalLong.of(3), List.of(), createOutcome(step, step), "key"));
+                            List.of("x"),
+                            true,
+                            OptionalLong.of(3),
+                            List.of(),
+                            createOutcome(step, step),
+                            "key",
+                            false));
         }
         addUnbanBasedOn(4, List.of("x"), 6, 6);
+        assertViolation("without a newer opposite request");
+    }
+
+    @Test
+    void datesBanByItsAcknowledgementOnlyWithoutBlockedKeys() {
+        addUnbanBasedOn(3, List.of("x"), 4, 6);
+        history.banWrites()
+                .add(new BanWrite(List.of("x"), true, OptionalLong.empty(), List.of(), createOutcome(4, 6), "", true));
+        checkHistory();
+
+        history.banWrites().removeLast();
+        addBanWrite(true, 4, 6);
         assertViolation("without a newer opposite request");
     }
 
