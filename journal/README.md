@@ -31,6 +31,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Latency on 200 machines](large-cluster-latency.md)
 - [Logging a payment where it arrives, and shipping its edges](local-log.md)
 - [Pacing of links, and relays](link-pacing.md)
+- [Fewer packets and round trips after the local log](fewer-packets.md)
 
 ## Searches and removal
 

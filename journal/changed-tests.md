@@ -18,7 +18,7 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `FullDiskIT.reportsDiskWithoutInodesAsFull` | **Restored** by `DiskReserveTest`, whose call fails as on an exceeded quota. It detects the planted defect in which a waiting call does not count as a full disk. |
 | Tests that assumed that versions count from 1 | They count from the cluster's [first version](version-gaps.md#a-new-cluster-begins-with-a-gap). The oracle expects no cause for that one gap. `MigrationTest` founds its foreign cluster alike, so that both have the same numbers, as in 0.3.0. |
 | Two expected failures that passed after that change | `skipsVersionsOfLostHistoryAfterClockHasGoneBack` moves both clocks an hour ahead, because a clock behind the first version is now detected. `servesNothingFromAbandonedDirectoryWithSameTerms` runs eight seeds. Both fail again. |
-| `BanChecker` | A ban of one key is dated by its acknowledgement only if the request had no further, blocked keys. Their shards log an empty attempt, which can give the request a later version. Seed 4402351 showed the false report. |
+| `BanChecker` | A ban of one key is dated by its acknowledgement only if the request had no further, blocked keys. Their shards log an empty attempt, which can give the request a later version. Seed 4402351 showed the false report. The independent checks below preceded this row and the next. |
 | `RelayTrafficTest` | Sets the relay threshold to 25, so that its 36 servers still have relays |
 
 ### The independent check

@@ -47,7 +47,7 @@ The next run had no relays and a budget of 1,000, so the round trip set the inte
 - Pacing halves the frames, and lowers the median write by about a fifth. **It shows no gain at the p99,** which the hosts' noise decided.
 - The spacing of queries, entries and shipments gained nothing that this run can resolve, and was not built.
 - The budget is now 4,000, just above what a fully paced server sent.
-- **Relays are undecided.** The matching run with relays was lost to an error in its script, so the threshold stays at 25. Without relays the busiest server sent up to 11,600 frames/s, against 7,200.
+- **Relays are undecided.** The matching run with relays was lost to an error in its script, so the threshold stayed at 25 until [later](fewer-packets.md). Without relays the busiest server sent up to 11,600 frames/s, against 7,200.
 - **The busiest server wrote 2.5 times the mean of edges.** It had taken over the shards of its slow peers, and the clients followed. Any shard can log a payment, so the Java client now sends that excess to
   the leaders of fewer shards. That change has not been measured.
 

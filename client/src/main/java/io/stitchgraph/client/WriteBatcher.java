@@ -21,6 +21,9 @@ final class WriteBatcher {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MIN_WRITES_PER_BATCH = 2;
 
+    /** A smaller cluster has few links, and its packets are not the limit. */
+    private static final int MIN_SERVER_COUNT = 12;
+
     /** In a larger cluster, lookups share no packets, so the source's would cost as many as the batch saves. */
     private static final int MAX_SERVER_COUNT = 48;
 
@@ -44,8 +47,9 @@ final class WriteBatcher {
                     .filter(endpoint -> endpoint.isUsable() && !endpoint.isDistant)
                     .toList();
             isActive = writesPerBatch >= MIN_WRITES_PER_BATCH
+                    && endpoints.size() >= MIN_SERVER_COUNT
                     && endpoints.size() <= MAX_SERVER_COUNT
-                    && 2 * writesPerBatch <= nearEndpoints.size()
+                    && writesPerBatch <= nearEndpoints.size()
                     && ZonePreference.computeMedianNanos(nearEndpoints) >= MIN_ROUND_TRIP_NANOS;
         }
     }

@@ -26,8 +26,8 @@ class WriteBatcherTest extends StreamFixture {
         "36, 2000, 5000, true",
         "36, 900, 5000, false",
         "36, 2000, 1500, false",
-        "36, 2000, 19000, false",
-        "6, 2000, 5000, false",
+        "36, 2000, 37000, false",
+        "11, 2000, 5000, false",
         "49, 2000, 5000, false"
     })
     void batchesOnlyWherePacketsAreSaved(int serverCount, int roundTripMicros, int writeRate, boolean expectsBatch) {
