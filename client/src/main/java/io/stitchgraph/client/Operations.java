@@ -206,7 +206,8 @@ final class Operations {
         public boolean isStreamable() {
             return !allowPlaceholders
                     && basedOnVersion >= 0
-                    && isEncodable(List.of(getText(options.reason()), getText(options.reference())))
+                    && (options.reason() == null || isEncodable(options.reason()))
+                    && (options.reference() == null || isEncodable(options.reference()))
                     && nodes.size() <= MAX_STREAMED_ITEMS
                     && isEncodable(nodes);
         }

@@ -140,6 +140,21 @@ class RoutingTest extends StreamFixture {
     }
 
     @Test
+    void streamsBanWithOptions() {
+        StubStreamServer server = startCluster(1).get(0);
+        createUnhedgedClient(server)
+                .changeBans(
+                        List.of("a"),
+                        true,
+                        0,
+                        BanOptions.NONE.withReason("ring").withIdempotencyKey("offset-7"));
+
+        var ban = server.requests.remove().getWriteBans();
+        assertThat(List.of(ban.getReason().toStringUtf8(), ban.getReference().toStringUtf8(), ban.getIdempotencyKey()))
+                .containsExactly("ring", "", "offset-7");
+    }
+
+    @Test
     void neverReadsMissingResultAsNotConnected() {
         StubStreamServer server = startCluster(1).get(0);
         StitchgraphClient client = createUnhedgedClient(server);
