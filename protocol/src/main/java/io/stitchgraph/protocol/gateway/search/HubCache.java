@@ -16,7 +16,7 @@ final class HubCache {
 
     private final EdgeVersions versions;
     private final long maxBytes;
-    /** By the key's hash, least recently used first. */
+    /** By the key's hash, oldest first. Reordering on each hit would cost more than reading an evicted hub again. */
     private final Long2ObjectLinkedOpenHashMap<Hub> hubs = new Long2ObjectLinkedOpenHashMap<>();
 
     private long byteCount;
@@ -38,7 +38,7 @@ final class HubCache {
 
     /** Returns true only if key has more than maxDegree edges at version. */
     boolean containsHub(byte[] key, long keyHash, long maxDegree, long version) {
-        Hub hub = hubs.getAndMoveToLast(keyHash);
+        Hub hub = hubs.get(keyHash);
         return hub != null
                 && hub.minDegree() > maxDegree
                 && Arrays.equals(hub.key(), key)

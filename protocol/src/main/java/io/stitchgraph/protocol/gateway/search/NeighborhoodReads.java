@@ -52,6 +52,14 @@ final class NeighborhoodReads {
 
         @Override
         public void handleResponse(CallResponse response) {
+            if (priority == ReadPriority.LOW) {
+                window.runCharged(() -> passResults(response));
+            } else {
+                passResults(response);
+            }
+        }
+
+        private void passResults(CallResponse response) {
             ByteReader reader = response.payload().openReader();
             if (response.value() != 0) {
                 handleFailure(ErrorCode.UNAVAILABLE, reader.readString());
@@ -73,11 +81,13 @@ final class NeighborhoodReads {
     private final ServerContext context;
     private final Dispatcher dispatcher;
     private final EdgeVersions versions;
+    private final ReadWindow window;
     private final CoalescingTask flush;
     private final List<List<Batch>> unsentBatchesByShard;
     private final IntArrayList unsentShardIds = new IntArrayList();
 
-    NeighborhoodReads(ServerContext context, Dispatcher dispatcher, EdgeVersions versions) {
+    NeighborhoodReads(ServerContext context, Dispatcher dispatcher, EdgeVersions versions, ReadWindow window) {
+        this.window = window;
         this.versions = versions;
         this.context = context;
         this.dispatcher = dispatcher;

@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 
 /**
  * Bounds the reads in flight for the large searches of one gateway's checks. The oldest search goes first, so one that has
- * started also finishes, and an overload refuses only searches that have not read anything through the window. Owned by the
- * event loop.
+ * started also finishes, and an overload refuses only searches that have not read anything through the window. Its slices
+ * also take at most a third of the loop's time, which the checks need. Owned by the event loop.
  */
 final class ReadWindow {
     /** For all gateways of a server. It covers 100,000 reads a second at a round trip of 10 ms. */
@@ -28,6 +28,15 @@ final class ReadWindow {
 
     private static final long OVERLOAD_NANOS = 1000 * MILLISECOND;
 
+    /** Each nanosecond of work on the loop uses this many of the clock. */
+    private static final int TIME_COST_FACTOR = 3;
+
+    /** Unused time is saved up to this much, so that a single search does not pause. */
+    private static final long MAX_CREDIT_NANOS = 5 * MILLISECOND;
+
+    /** A longer step has mostly been a stall of the thread. */
+    private static final long MAX_WORK_NANOS = 2 * MILLISECOND;
+
     private final ServerContext context;
     private final int maxReadCount;
     private final CoalescingTask startTask;
@@ -38,12 +47,23 @@ final class ReadWindow {
     private long shareCount;
     private int readCount;
     private long refusalNanos;
+    /** No slice starts before this time. */
+    private long resumeNanos;
 
     ReadWindow(ServerContext context) {
         this.context = context;
         maxReadCount = Math.ceilDiv(MAX_SERVER_READ_COUNT, context.gatewayCount());
         startTask = new CoalescingTask(context, this::startSlices);
         refusalNanos = context.getNanoTime() - OVERLOAD_NANOS;
+        resumeNanos = refusalNanos;
+    }
+
+    /** Runs task, which is work of large searches, and delays the next slices for its duration. */
+    void runCharged(Runnable task) {
+        long startNanos = context.getNanoTime();
+        task.run();
+        long workNanos = Math.min(context.getNanoTime() - startNanos, MAX_WORK_NANOS);
+        resumeNanos = startNanos + Math.max(resumeNanos - startNanos, -MAX_CREDIT_NANOS) + TIME_COST_FACTOR * workNanos;
     }
 
     /** The part of one search, which has one slice at a time. */
@@ -86,8 +106,17 @@ final class ReadWindow {
 
     private void startSlices() {
         while (readCount < maxReadCount && !(startedShares.isEmpty() && newShares.isEmpty())) {
-            (startedShares.isEmpty() ? newShares : startedShares).removeFirst().startSlice();
+            long pauseNanos = resumeNanos - context.getNanoTime();
+            if (pauseNanos > 0) {
+                startTask.runWithin(pauseNanos);
+                break;
+            }
+            runCharged((startedShares.isEmpty() ? newShares : startedShares).removeFirst()::startSlice);
         }
+        refuseLateSearches();
+    }
+
+    private void refuseLateSearches() {
         long nowNanos = context.getNanoTime();
         while (!newShares.isEmpty()) {
             long timeoutNanos = nowNanos - refusalNanos < OVERLOAD_NANOS ? OVERLOAD_TIMEOUT_NANOS : BURST_TIMEOUT_NANOS;

@@ -32,15 +32,16 @@ public final class Searches {
     public Searches(Services gateway, IntFunction<@Nullable CachedNeighborhoods> localCachesByShard) {
         ServerContext context = gateway.context();
         var edgeVersions = new EdgeVersions(gateway);
+        var readWindow = new ReadWindow(context);
         MemoryBudget budget = context.platform().memory().getBudget();
         services = new SearchServices(
                 gateway,
                 localCachesByShard,
-                new NeighborhoodReads(context, gateway.dispatcher(), edgeVersions),
+                new NeighborhoodReads(context, gateway.dispatcher(), edgeVersions, readWindow),
                 edgeVersions,
                 new BanFilter(context, gateway.dispatcher()),
                 new HubCache(edgeVersions, budget.getSearchCacheBytes() / context.gatewayCount()),
-                new ReadWindow(context),
+                readWindow,
                 new SearchMemory(budget.getSearchBytes() / context.gatewayCount()));
         checkSearches = new Admission(context, "searches of checks");
         pathReads = new Admission(context, "searches");
