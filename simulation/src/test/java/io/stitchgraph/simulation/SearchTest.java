@@ -239,6 +239,25 @@ final class SearchTest {
     }
 
     @Test
+    void readsNoNodeThatTheWriteCreates() {
+        writePath("link", "account", "banned");
+        banNode("banned");
+        script.runFor(Duration.ofSeconds(2));
+        check(List.of(), "account", 30, STALE);
+        script.runFor(Duration.ofSeconds(1));
+        long readCount = countNodeReads();
+
+        NearestBan.Answer answer = check(
+                List.of(new TextEdge("new", "card", "link"), new TextEdge("card", "account", "link")),
+                "new",
+                30,
+                STALE);
+
+        assertThat(answer.path().edges()).hasSize(3);
+        assertThat(countNodeReads()).isEqualTo(readCount + 1);
+    }
+
+    @Test
     void searchesNoVersionBeforeRemoval() {
         writePath("link", "account", "device", "banned");
         writePath("link", "account", "p1", "p2", "p3", "p4", "banned");

@@ -1,10 +1,10 @@
 package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -70,9 +70,14 @@ public final class NeighborEntry {
         return Arrays.equals(array, typeOffset, versionOffset, type, 0, type.length);
     }
 
-    /** Returns the bytes that distinguish this edge from the node's other edges, without a copy. */
-    public ByteBuffer wrapIdentity() {
-        return ByteBuffer.wrap(array, startOffset, versionOffset - startOffset);
+    /** Returns a hash of what {@link #hasEdgeOf} compares. */
+    public long hashEdge(Partitioner partitioner) {
+        return partitioner.hashKey(array, startOffset, versionOffset - startOffset);
+    }
+
+    /** Returns true if two entries of one node differ at most in their versions. */
+    public boolean hasEdgeOf(NeighborEntry other) {
+        return Arrays.equals(array, startOffset, versionOffset, other.array, other.startOffset, other.versionOffset);
     }
 
     public void appendTo(ByteWriter writer) {

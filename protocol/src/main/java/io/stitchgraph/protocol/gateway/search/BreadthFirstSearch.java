@@ -7,10 +7,9 @@ import io.stitchgraph.protocol.api.SearchLimits;
 import io.stitchgraph.protocol.gateway.call.BulkQueue;
 import io.stitchgraph.storage.edge.NeighborEntry;
 import io.stitchgraph.storage.edge.Neighborhood;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ final class BreadthFirstSearch {
 
     // The node in progress.
     private int firstChild;
-    private @Nullable Map<ByteBuffer, NeighborEntry> unstoredEdges;
+    private @Nullable Set<NeighborEntry> unstoredEdges;
     /** True if the own edges that turn out not to be stored may make the node a hub. */
     private boolean mayBecomeHub;
 
@@ -141,7 +140,7 @@ final class BreadthFirstSearch {
                 continue;
             }
             firstChild = nodes.getCount();
-            unstoredEdges = traversal.ownEdges.copyEntries(current.getKey(parent - sliceStart));
+            unstoredEdges = current.createOwnEntries(parent - sliceStart);
             mayBecomeHub = unstoredEdges != null && unstoredEdges.size() > getMaxDegree() - page.degree();
             if (!expandPage(page)) {
                 return;
@@ -158,7 +157,7 @@ final class BreadthFirstSearch {
         for (ByteReader entries = page.entries(); entries.hasRemaining() && !isNodeCutOff(); ) {
             entry.readEntry(entries);
             if (unstoredEdges != null) {
-                unstoredEdges.remove(entry.wrapIdentity());
+                unstoredEdges.remove(entry);
             }
             visitNeighbor(entry);
         }
@@ -169,7 +168,7 @@ final class BreadthFirstSearch {
             return false;
         }
         if (unstoredEdges != null && !isNodeCutOff()) {
-            expandOwnEdges(unstoredEdges.values());
+            expandOwnEdges(unstoredEdges);
         }
         nodes.truncate(maxNodeCount + 1);
         parent++;

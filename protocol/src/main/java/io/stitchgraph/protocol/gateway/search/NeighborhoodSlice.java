@@ -3,9 +3,13 @@ package io.stitchgraph.protocol.gateway.search;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.storage.edge.NeighborEntry;
 import io.stitchgraph.storage.edge.Neighborhood;
 import io.stitchgraph.storage.edge.ReadPriority;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the neighborhoods of some nodes, which arrive in any order. Owned by the event loop. */
 final class NeighborhoodSlice implements NeighborhoodReads.Listener {
@@ -16,6 +20,7 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
     private final long maxDegree;
     private final Consumer<NeighborhoodSlice> onComplete;
     private final byte[][] keys;
+    private final long[] keyHashes;
     private final Neighborhood[] neighborhoods;
     private int startedCount;
     private int pendingCount;
@@ -32,6 +37,7 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
         this.maxDegree = maxDegree;
         this.onComplete = onComplete;
         keys = new byte[count][];
+        keyHashes = new long[count];
         neighborhoods = new Neighborhood[count];
         pendingCount = count;
     }
@@ -44,7 +50,12 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
     void readPage(byte[] key, int pageBytes, byte[] position) {
         int index = startedCount++;
         keys[index] = key;
-        long keyHash = hashKey(key);
+        long keyHash = traversal.services.gateway().context().partitioner().hashKey(key);
+        keyHashes[index] = keyHash;
+        if (traversal.ownEdges != null && traversal.ownEdges.isAbsentSince(key, keyHash, traversal.version)) {
+            addNeighborhood(index, new Neighborhood(0, Bytes.EMPTY.openReader(), FIRST_POSITION));
+            return;
+        }
         if (maxDegree != Neighborhood.NO_MAX_DEGREE
                 && traversal.services.hubs().containsHub(key, keyHash, maxDegree, traversal.version)) {
             traversal.services.gateway().context().addCount(Counter.HUB_CACHE_HITS, 1);
@@ -70,6 +81,12 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
         return keys[index];
     }
 
+    /** See {@link OwnEdges#createEntries}. */
+    @Nullable
+    Set<NeighborEntry> createOwnEntries(int index) {
+        return traversal.ownEdges == null ? null : traversal.ownEdges.createEntries(keys[index], keyHashes[index]);
+    }
+
     Neighborhood getNeighborhood(int index) {
         return neighborhoods[index];
     }
@@ -82,16 +99,9 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
     @Override
     public void handleNeighborhood(int index, Neighborhood neighborhood) {
         if (neighborhood.degree() > maxDegree) {
-            traversal
-                    .services
-                    .hubs()
-                    .addHub(keys[index], hashKey(keys[index]), neighborhood.degree(), traversal.version);
+            traversal.services.hubs().addHub(keys[index], keyHashes[index], neighborhood.degree(), traversal.version);
         }
         addNeighborhood(index, neighborhood);
-    }
-
-    private long hashKey(byte[] key) {
-        return traversal.services.gateway().context().partitioner().hashKey(key);
     }
 
     private void addNeighborhood(int index, Neighborhood neighborhood) {

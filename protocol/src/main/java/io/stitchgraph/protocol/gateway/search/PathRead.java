@@ -102,8 +102,8 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
     @Override
     public void readAt(Read<PathResult> read, long version) {
         memory.release();
-        var traversal =
-                new Traversal(services, read, memory, query.limits(), version, OwnEdges.NONE, /* isCheck= */ false);
+        var traversal = new Traversal(
+                services, read, memory, query.limits(), version, /* ownEdges= */ null, /* isCheck= */ false);
         Consumer<GraphPath> onPath = path -> read.finish(stamp -> new PathResult(path, stamp));
         byte[] target = query.target();
         if (target == null) {

@@ -47,7 +47,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         final BanSearch search;
         final int position;
 
-        KeySearch(int position, long edgeVersion, OwnEdges addedEdges, Callback<GraphPath> onOutcome) {
+        KeySearch(int position, long edgeVersion, @Nullable OwnEdges addedEdges, Callback<GraphPath> onOutcome) {
             super(onOutcome);
             this.position = position;
             traversal =
@@ -103,6 +103,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
     private final long deadlineNanos;
     private final List<KeyState> states;
     private List<Edge> edges;
+    private List<AbsentKey> absentKeys = List.of();
     private @Nullable OwnEdges ownEdges;
     private @Nullable Components components;
     private long commitNanos;
@@ -129,7 +130,8 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
     }
 
     @Override
-    public void handlePossibleBan() {
+    public void handlePossibleBan(List<AbsentKey> newAbsentKeys) {
+        absentKeys = newAbsentKeys;
         ReadVersions.Confirmation confirmation = services.edgeVersions().selectVersion(query.mode());
         for (int position = 0; confirmation != null && position < states.size(); position++) {
             if (states.get(position).search == null) {
@@ -204,12 +206,12 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         KeyState state = states.get(position);
         cancelSearch(state);
         if (confirmation != null && ownEdges == null) {
-            ownEdges = new OwnEdges(edges);
+            ownEdges = new OwnEdges(services.gateway().context().partitioner(), edges, absentKeys);
         }
         var search = new KeySearch(
                 position,
                 confirmation == null ? getVersion() : confirmation.version(),
-                confirmation == null ? OwnEdges.NONE : requireNonNull(ownEdges),
+                confirmation == null ? null : ownEdges,
                 Callback.create(
                         path -> handleOutcome(state, path, null),
                         (code, message) -> handleOutcome(state, null, createFailure(code, message))));
@@ -251,12 +253,22 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         }
         KeySearch search = requireNonNull(state.search);
         services.edgeVersions().runWhenPublished(search, getVersion(), () -> {
-            if (services.edgeVersions().keepsEdges(confirmation.version(), getVersion())) {
+            if (services.edgeVersions().keepsEdges(confirmation.version(), getVersion()) && !hasSkippedLookup()) {
                 search.search.setBanVersion(getVersion());
             } else {
                 startSearch(position, null);
             }
         });
+    }
+
+    /** A removal in a version that a recovery has discarded could be the reason why a key was absent. */
+    private boolean hasSkippedLookup() {
+        for (AbsentKey absent : absentKeys) {
+            if (services.gateway().metadataBarrier().isSkipped(absent.version())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void handleOutcome(KeyState state, @Nullable GraphPath path, NearestBan.@Nullable Failure failure) {

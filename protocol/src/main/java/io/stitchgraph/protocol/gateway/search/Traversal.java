@@ -47,7 +47,7 @@ final class Traversal {
     final Request<?> request;
     final SearchLimits limits;
     final long version;
-    final OwnEdges ownEdges;
+    final @Nullable OwnEdges ownEdges;
 
     private final SearchMemory.Share memory;
     private final Set<ByteBuffer> skippedHubs = new HashSet<>();
@@ -63,7 +63,7 @@ final class Traversal {
             SearchMemory.Share memory,
             SearchLimits limits,
             long version,
-            OwnEdges ownEdges,
+            @Nullable OwnEdges ownEdges,
             boolean isCheck) {
         this.services = services;
         this.request = request;

@@ -212,7 +212,7 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
     private NodeReader startCheck() {
         if (check == null) {
             if (observer != null && getResolution().mayReachBan()) {
-                observer.handlePossibleBan();
+                observer.handlePossibleBan(getResolution().listAbsentKeys());
             }
             check = new NodeReader(services, this, checkKeys, NodeReader.Purpose.COUNTS);
             for (int position = 0; position < checkIndexes.length; position++) {

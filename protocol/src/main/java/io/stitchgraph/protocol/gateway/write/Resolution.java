@@ -11,7 +11,9 @@ import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.Services;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,19 +149,25 @@ final class Resolution implements Lookups.Listener {
      * label needs no test: if it was blocked after its lookup, the write expires.
      */
     boolean createsBlockedNode() {
-        if (pairCount == 0 || services.blocks().getList().isEmpty()) {
-            return false;
+        return pairCount > 0
+                && !services.blocks().getList().isEmpty()
+                && listAbsentKeys().stream()
+                        .anyMatch(absent -> services.blocks().isBlocked(absent.key()));
+    }
+
+    List<WriteObserver.AbsentKey> listAbsentKeys() {
+        if (pairCount == 0) {
+            return List.of();
         }
+        List<WriteObserver.AbsentKey> absentKeys = new ArrayList<>();
         for (int key = 0; key < keys.getEndpointCount(); key++) {
-            if (keys.getKey(key) == key
-                    && getLabel(key) == Labels.NONE
-                    && services.blocks()
-                            .isBlocked(Arrays.copyOfRange(
-                                    keys.getArray(), keys.getOffset(key), keys.getOffset(key) + keys.getLength(key)))) {
-                return true;
+            if (keys.getKey(key) == key && getLabel(key) == Labels.NONE) {
+                int offset = keys.getOffset(key);
+                absentKeys.add(new WriteObserver.AbsentKey(
+                        Arrays.copyOfRange(keys.getArray(), offset, offset + keys.getLength(key)), getVersion(key)));
             }
         }
-        return false;
+        return absentKeys;
     }
 
     /** Returns the facts of key, with its summary if that has arrived. They count as old as the older of the two. */
