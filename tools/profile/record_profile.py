@@ -36,8 +36,8 @@ def read_thread_times(server_pid: int) -> dict[tuple[str, str], int]:
     return times
 
 
-def read_counters(directory: Path, url: str) -> dict[str, float]:
-    """Returns the machine's counters and the server's metrics. Times are in seconds."""
+def read_machine_counters() -> dict[str, float]:
+    """Times are in seconds."""
     values: dict[str, float] = {}
     for state, ticks in zip(CPU_STATES, Path("/proc/stat").read_text().split()[1:], strict=False):
         values[f"cpu.{state}"] = int(ticks) / os.sysconf("SC_CLK_TCK")
@@ -46,14 +46,19 @@ def read_counters(directory: Path, url: str) -> dict[str, float]:
     values["disk.readBytes"] = sum(int(fields[2]) for fields in disks) * 512
     values["disk.writtenBytes"] = sum(int(fields[6]) for fields in disks) * 512
     names, numbers = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
-    for name in ("OutSegs", "RetransSegs"):
-        values[f"tcp.{name}"] = int(numbers[names.index(name)])
+    values["net.retransmissions"] = int(numbers[names.index("RetransSegs")])
+    for device in Path("/sys/class/net").glob("*/statistics"):
+        for name in ("tx_packets", "rx_packets", "tx_bytes"):
+            values[f"net.{device.parent.name}.{name}"] = int((device / name).read_text())
+    return values
+
+
+def fetch_metrics(directory: Path, url: str) -> dict[str, float]:
     token = (directory / "read.token").read_text().strip()
     request = urllib.request.Request(f"{url}/metrics", headers={"Authorization": f"Bearer {token}"})
     context = ssl.create_default_context(cafile=directory / "ca.pem")
     with urllib.request.urlopen(request, context=context, timeout=10) as response:
-        values |= {name: float(value) for name, value in METRIC_LINE.findall(response.read().decode())}
-    return values
+        return {name: float(value) for name, value in METRIC_LINE.findall(response.read().decode())}
 
 
 def measure_round_trips(hosts: list[str], end_time: float) -> list[float]:
@@ -80,22 +85,24 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="the configuration that bin/scale-run wrote")
     parser.add_argument("server_id", type=int)
     parser.add_argument("pid", type=int)
-    parser.add_argument("url")
+    parser.add_argument("--url", help="the server's URL; omit it for the process of a client")
     parser.add_argument("start_time", type=float, help="Unix time")
     parser.add_argument("end_time", type=float, help="Unix time")
     arguments = parser.parse_args()
     hosts = [host.split(":")[0] for host in (arguments.directory / "hosts").read_text().split()[0].split(",")]
 
     time.sleep(max(0.0, arguments.start_time - time.time()))
-    first_counters = read_counters(arguments.directory, arguments.url)
-    first_times = read_thread_times(arguments.pid)
+    first_counters = fetch_metrics(arguments.directory, arguments.url) if arguments.url else {}
     start_time = time.time()
+    first_counters |= read_machine_counters()
+    first_times = read_thread_times(arguments.pid)
     round_trips = measure_round_trips(hosts, arguments.end_time)
-    last_counters = read_counters(arguments.directory, arguments.url)
+    last_counters = fetch_metrics(arguments.directory, arguments.url) if arguments.url else {}
+    seconds = time.time() - start_time
+    last_counters |= read_machine_counters()
     counters = {name: value - first_counters.get(name, 0) for name, value in last_counters.items()}
     for key, nanos in read_thread_times(arguments.pid).items():
         counters[key[0]] = counters.get(key[0], 0) + (nanos - first_times.get(key, 0)) / 1e9
-    seconds = time.time() - start_time
     rates = {name: round(value / seconds, 4) for name, value in counters.items() if value / seconds >= 1e-4}
     print(json.dumps({"serverId": arguments.server_id, "rates": rates, "roundTripMillis": round_trips}))
 
