@@ -36,7 +36,7 @@ final class Monitor {
         loop.eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** The key varies, so that one unavailable shard cannot fail every probe. */
+    /** The key varies, so that one unavailable shard cannot fail every probe. Servers know probes by the prefix. */
     static String createProbeKey() {
         return "probe:" + ThreadLocalRandom.current().nextInt(1 << 20);
     }

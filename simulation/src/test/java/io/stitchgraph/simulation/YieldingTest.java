@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bulk requests beside checks: the size of their slices, their order, and their results. */
@@ -59,6 +60,19 @@ class YieldingTest {
 
         assertThat(script.client.countCalls()).doesNotContainKey("RESOURCE_EXHAUSTED");
         assertThat(script.getCounter("delayed_slices")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"probe:7, false", "card:7, true"})
+    void yieldsToReadsUnlessTheyAreProbesOfAClient(String key, boolean expectedToYield) {
+        for (int index = 0; index < 100; index++) {
+            script.client.readComponents(0, List.of(key), ReadMode.FRESH, DEFAULT_TIMEOUT_MILLIS);
+            script.runFor(Duration.ofMillis(20));
+        }
+
+        script.client.waitForCall(writeStar("star", BULK_COUNT, DEFAULT_TIMEOUT_MILLIS));
+
+        assertThat(script.getCounter("delayed_slices") > 0).isEqualTo(expectedToYield);
     }
 
     @Test

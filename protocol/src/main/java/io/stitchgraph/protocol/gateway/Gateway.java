@@ -257,7 +257,7 @@ public final class Gateway implements GraphService {
     @Override
     public void readComponents(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<Components> callback) {
         boolean isCheck = keys.size() <= CheckActivity.MAX_CHECK_ITEMS;
-        if (isCheck && !keys.isEmpty()) {
+        if (isCheck && !keys.isEmpty() && !CheckActivity.isProbe(keys)) {
             services.checks().recordCheck();
         }
         long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes() / context.gatewayCount();
