@@ -116,6 +116,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [The Java client's transport and failover](client-transport.md)
 - [The Java client's streams, routing and deadlines](client-routing.md)
 - [The Python client](python-client.md)
+- [The Kafka Connect sink](kafka-sink.md)
 - [Parsing, header detection and resuming in import](import-parsing.md)
 - [Key columns and input formats in import](import-key-columns.md)
 - [A restore that is whole or refuses](restore.md)
