@@ -40,7 +40,7 @@ into the modules `keys` and `mapping`. The detection of headers and of whole col
 ## Evidence
 
 The target was half of the client's batch rate. In five alternating rounds on 8 shared CPUs, one task reached 0.69 and 1.23 of it in the first rounds of the two runs, and 1.75, 0.85 and 0.67 in the later ones.
-The client's own rate varied from 134,000 to 305,000 edges a second, so the ratios above 1 are noise. No quiet machine was measured. One run stalled for a minute between two measurements, after the sink had committed every offset; the cause is unknown.
+The client's own rate varied from 134,000 to 305,000 edges a second, so the ratios above 1 are noise. No quiet machine was measured. One run stalled for a minute while the benchmark filled a new topic, with no connector running.
 
 Two planted defects fail the tests: a `preCommit` that does not wait loses edges in `SinkWorkerIT`, and a repeat with a fresh version fails three cases of `BanRedeliveryIT`.
 Three cases of `SinkWorkerIT` also passed once with a worker of Kafka 3.9.2. The minimum of 3.6 follows from the API that the sink uses, and was not run.
