@@ -33,7 +33,13 @@ final class Call<T> {
     /** Its own stack trace would be that of an I/O thread, or of its cause. */
     private static final class FailureWrapper extends CompletionException {
         FailureWrapper(StitchgraphException cause) {
-            super(cause);
+            super(null, cause);
+        }
+
+        /** Built on demand, because a flood of refused calls rarely reads it. */
+        @Override
+        public String getMessage() {
+            return String.valueOf(getCause());
         }
 
         @Override

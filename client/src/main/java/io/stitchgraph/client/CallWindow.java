@@ -42,13 +42,15 @@ final class CallWindow {
     private static final long SERVING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final @Nullable CallWindow slowerWindow;
-    private int inFlightCount;
-    private double size;
-    private long overloadNanos;
+
+    // Written under the lock.
+    private volatile int inFlightCount;
+    private volatile double size;
+    private volatile long overloadNanos;
     private long baseLatencyNanos;
-    private long successNanos;
+    private volatile long successNanos;
     private long congestionNanos;
-    private @Nullable StitchgraphException refusal;
+    private volatile @Nullable StitchgraphException refusal;
 
     /** @param slowerWindow while it is full, this one refuses too. Its own faster calls would otherwise take all capacity. */
     CallWindow(@Nullable CallWindow slowerWindow, long nowNanos) {
@@ -57,28 +59,31 @@ final class CallWindow {
     }
 
     /** Returns null if the call has a slot, which it must release, and else the error to report. */
-    synchronized @Nullable StitchgraphException tryAcquire(long nowNanos) {
+    @Nullable
+    StitchgraphException tryAcquire(long nowNanos) {
+        // A flood is refused without the lock, for which the I/O thread would otherwise wait with each response.
         StitchgraphException error = findRefusal(nowNanos);
-        if (error == null && slowerWindow != null) {
-            error = slowerWindow.findOverloadRefusal(nowNanos);
+        if (error == null && slowerWindow != null && nowNanos - slowerWindow.successNanos < SERVING_NANOS) {
+            error = slowerWindow.findRefusal(nowNanos);
         }
+        return error != null ? error : acquireIfFree(nowNanos);
+    }
+
+    private synchronized @Nullable StitchgraphException acquireIfFree(long nowNanos) {
+        StitchgraphException error = findRefusal(nowNanos);
         inFlightCount += error == null ? 1 : 0;
         return error;
     }
 
-    private synchronized @Nullable StitchgraphException findRefusal(long nowNanos) {
+    private @Nullable StitchgraphException findRefusal(long nowNanos) {
         return isLimited(nowNanos) && inFlightCount >= size ? refusal : null;
-    }
-
-    private synchronized @Nullable StitchgraphException findOverloadRefusal(long nowNanos) {
-        return nowNanos - successNanos < SERVING_NANOS ? findRefusal(nowNanos) : null;
     }
 
     synchronized void release() {
         inFlightCount--;
     }
 
-    synchronized boolean isLimited(long nowNanos) {
+    boolean isLimited(long nowNanos) {
         return refusal != null && nowNanos - overloadNanos < LIMIT_NANOS;
     }
 

@@ -19,10 +19,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -108,7 +109,11 @@ public final class SpikeBenchmark implements Callable<Integer> {
             .thenApply(result -> result.components().getFirst().size());
 
     private final long originNanos = System.nanoTime();
-    private final AtomicLongArray counts = new AtomicLongArray(MAX_INTERVAL_COUNT * Count.values().length);
+    /** All threads count in the same interval, so one atomic number would limit their rate. */
+    private final LongAdder[] counts = Stream.generate(LongAdder::new)
+            .limit((long) MAX_INTERVAL_COUNT * Count.values().length)
+            .toArray(LongAdder[]::new);
+
     private final AtomicLong wrongAnswerCount = new AtomicLong();
     private final AtomicLong storedAccountCount = new AtomicLong();
     private final List<AsyncStitchgraph> views = new ArrayList<>();
@@ -342,10 +347,10 @@ public final class SpikeBenchmark implements Callable<Integer> {
     }
 
     private long getCount(int interval, Count count) {
-        return counts.get(count.ordinal() * MAX_INTERVAL_COUNT + interval);
+        return counts[count.ordinal() * MAX_INTERVAL_COUNT + interval].sum();
     }
 
     private void addCount(long dueNanos, Count count) {
-        counts.incrementAndGet(count.ordinal() * MAX_INTERVAL_COUNT + getInterval(dueNanos));
+        counts[count.ordinal() * MAX_INTERVAL_COUNT + getInterval(dueNanos)].increment();
     }
 }
