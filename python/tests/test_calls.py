@@ -4,12 +4,12 @@ import asyncio
 import itertools
 import os
 import pickle
-import time
-from datetime import datetime, timezone
 import re
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
 from pathlib import Path
 
 import pytest
