@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Traversal {
     /** The search of a check is large from the first level that would take it beyond this many reads. */
-    private static final int MAX_URGENT_READS = 128;
+    private static final int MAX_URGENT_READS = 48;
 
     /** A slice has half as many nodes as all before it, which bounds both the round trips and the reads beyond a ban. */
     private static final int MIN_SLICE_NODES = 64;
