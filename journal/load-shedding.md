@@ -69,12 +69,41 @@ A fixed growth of 0.25 was tried first. It needed about 300 ms to regrow after e
 The run with 25% ended in 4 s without an answer, and its generator fell behind. The guess was that calls expired in the client, so that no refusal renewed the limit. Three runs
 without that collapse do not prove it. The other differences are within the noise.
 
-**The target of 80% is missed over HTTP, and only about met on the stream.** Two guesses remain untested. A request that waits in a socket is invisible to the model, which matters when the
-HTTP thread is the bottleneck. And the capacity is the best 3 s of a ramp, while a spike's 10 s include the pauses of background work. The capacity itself was 14% below that of 0.5.0 on the stream, and 26% over HTTP.
-The write path changed too, so the share of the admission in that is unknown. A run with the queue disabled would show it.
+With that window the target of 80% was missed over HTTP, and only about met on the stream. The capacity itself was 14% below that of 0.5.0 on the stream, and 26% over HTTP.
+The write path changed too, so the share of the admission in that is unknown.
 
 In stalls on three real servers at 1,500 payments a second, with and without retries, the two servers that were scraped sent no 429. The stalls were pauses of 150 to 500 ms of one, two and all
 servers, and a kill. They cost 0 to 0.31 s of traffic, against 0.10 to 0.41 s with 0.5.0, in one run each.
 
 The client had a collapse of its own. Its calls in flight were in a map with linear probing, where consecutive ids form one run that each removal scanned. With a `HashMap`, one client that was
 offered 160,000 payments a second completed 72,000 instead of 38,500.
+
+## A window that follows the latency
+
+A gateway for each HTTP thread did not help: HTTP kept 54% and 44% of the capacity, with the servers' processors 70 to 85% busy. A new count showed 15,000 and 61,000 timeouts a second,
+about an eighth of the offered rate at both multiples. A window in equilibrium allows only a tenth of the successes, so the limit had to be lapsing. The explanation, which was not traced:
+requests wait in the client's pool and in sockets, where the server cannot see them. Timeouts shrank the window until the server refused nothing, the limit ended a second after the last refusal, and the flood passed again.
+Before that, the window doubled in each round trip, while a timeout reports an excess only 100 ms later.
+
+| Option | Verdict |
+| --- | --- |
+| Timestamps of the sockets in the server | Not built. They miss the client's pool and the way back. |
+| Keep the limit while the window is full | Not built. Timeouts of a dead shard would keep the window at its minimum for the whole outage. |
+| **Grow and shrink the window by each success's queueing delay, and keep the limit while there is such a delay** | Chosen. The client sees every queue, and fast successes beside a dead shard let the limit end. |
+
+The queueing delay is the latency above the lowest since the limit began. That base is measured again whenever the window has at most 8 calls, so a network that becomes slower does not keep the limit.
+
+| Percent of the capacity | Stream, 3 times | Stream, 10 times | HTTP, 3 times | HTTP, 10 times |
+| --- | --- | --- | --- | --- |
+| Before | 104 | 12 | 54 | 44 |
+| After | 96, 127, 67 | 39, 129, 35 | 85, 78, 80 | 74, 69, 78 |
+| Before, with `nearestBan` | 103 | 81 | 66 | 69 |
+| After, with `nearestBan` | 114 | 118 | 96 | 90 |
+
+The two series did not alternate, and there were other changes between them. The capacity rose from 129,000 to between 140,000 and 237,000 on the stream, and from 47,000 to about 57,000 over HTTP.
+
+**Still below the target:**
+
+- The first second of a spike over HTTP has 40 to 60%. The flood must expire before the window can grow again. Starting the limit at the first slow success would shorten that, but would throttle after every stall.
+- At ten times the stream's capacity the generator had to make over 6 million attempts a second, and 45,000 to 115,000 answers a second were late. Its 16 threads counted in shared atomic numbers, and each local refusal
+  took the lock that the I/O thread needs for each response. Both are removed now. The table is from before that change, which has not been measured on an idle machine.

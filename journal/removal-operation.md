@@ -57,7 +57,9 @@ Switches are not spaced, although the design kept them 100 pauses apart. A clien
 
 - **The hub misses its target** of 1.5 times an audit. The plan reads all edges a third time to find the ends of the matching ones, a million part summaries and two million moved nodes go through the
   shards' logs, and the graph grows by 1.8 million written edges between the two operations. Their shares are not profiled. With half the parts and a third of the rate on 9 cores, one run gave 1.06.
-- **The first removal of a process misses the target** of 0.2 s of traffic, with 0.21 to 0.55 s. Later ones take 0.01 to 0.07 s. I guess that the code of the switch and of expiry is not compiled yet; the warm-up runs no removal.
+- **The first removal of a process misses the target** of 0.2 s of traffic, with 0.21 to 0.55 s. Later ones take 0.01 to 0.07 s. The cause was cold code, and the warm-up now splits a component twice a second.
+  With three servers on 12 cores at 150,000 edges/s, the first removal then had 580 and 198 misses, against 6,515 and 8,789 without that, and was done after 170 and 127 ms instead of 363 and 298.
+  The two variants ran at the same time on the halves of one machine, which they swapped for the second run. The six servers at the full rate were not measured again.
 - **Skipping the pause** takes the misses from 1,033 to 11,846 down to at most 126, in the same runs. The flag on reports and the skipped rounds were not measured alone.
 
 Of 1,000 simulated seeds, about 45% of which have removals, 995 passed. Two showed an unblock that a block had overtaken, and three a gap in the oracle for a write that skips an edge just before an unblock.

@@ -135,6 +135,7 @@ The limit of a third of the servers would have left part of a zone in service am
 | Seconds | 1.6 | 2.1 | 1.7 | 1.7 | 2.1 | 2.1 | 2.5 |
 
 One run had nine real servers on a busy 32-core host, behind a proxy that added 30 ms in each direction, at 60 payments a second. 2.0 s of traffic missed 50 ms, and then 0.2% of it.
+Two later runs missed 1.7 and 2.5 s in the first 15 s. No payment missed 100 ms in the rest of that time after the first 1.8 s.
 
 A zone that has always been distant cannot be told from one that became slow before the measurement began. Avoiding it is right either way, but it would block
 rolling restarts for good, so the operator declares it. A test that required such a zone to keep its leaders now has evenly distant zones.
