@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -79,13 +80,14 @@ public final class TrafficMeter {
     private long position;
     private int requestPaymentCount = 1;
 
-    /** The first three rates after totalRate are the frames per second of one server, in both directions. */
+    /** The first three rates after totalRate are the frames per second of one server, in both directions. peakRate is that of all in the busiest 10 ms. */
     record Traffic(
             double totalRate,
             double meanRate,
             long rootLeaderRate,
             long firstRelayRate,
             long messageRate,
+            long peakRate,
             long clientFrameRate,
             long rootLeaderSentByteRate,
             long meanSentByteRate) {}
@@ -232,6 +234,7 @@ public final class TrafficMeter {
         Map<String, Long> startCounts = cluster.sumCounters();
         long[] frameCounts = new long[serverCount];
         int rootLeaderId = cluster.findLeaderId(Placement.ROOT).orElseThrow();
+        Map<Long, Long> countsByWindow = new HashMap<>();
         long[] sentBytes = new long[serverCount];
         cluster.getNetwork().setFilter((senderId, receiverId, frame) -> {
             frameTypes.addFrame(frame);
@@ -239,6 +242,7 @@ public final class TrafficMeter {
                 frameTypes.addRootBytes(frame);
             }
             sentBytes[senderId] += frame.length;
+            countsByWindow.merge(cluster.getScheduler().getNanoTime() / 10_000_000, 100L, Long::sum);
             frameCounts[senderId]++;
             frameCounts[receiverId]++;
             return true;
@@ -258,6 +262,7 @@ public final class TrafficMeter {
                 rates[rootLeaderId],
                 rates[0],
                 frameTypes.getMessageCount() * 1000 / duration.toMillis(),
+                countsByWindow.values().stream().reduce(0L, Math::max),
                 clientFrames.size() * 1000L / duration.toMillis(),
                 sentBytes[rootLeaderId] * 1000 / duration.toMillis(),
                 Arrays.stream(sentBytes).sum() / serverCount * 1000 / duration.toMillis());

@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.shard.log.EdgeOutbox;
 import io.stitchgraph.protocol.shard.log.ShardLog;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ final class Shipper {
     private static final long MAX_ROUND_INTERVAL_NANOS = 2000 * MILLISECOND;
     private static final long REQUESTED_ROUND_NANOS_PER_PAIR = 8000;
     private static final long MAX_REQUESTED_ROUND_INTERVAL_NANOS = 500 * MILLISECOND;
+
+    /** A round that no read waits for starts this many shipments at a time, so that payments do not queue behind them all. */
+    private static final int SHIPMENTS_PER_STEP = 8;
 
     private static final long ROUND_TIMEOUT_NANOS = 500 * MILLISECOND;
     private static final long RETRY_NANOS = 100 * MILLISECOND;
@@ -83,6 +87,9 @@ final class Shipper {
     private final Runnable onTrim;
     private final List<Destination> destinations;
     private final Map<Integer, EdgeOutbox.Trim> unloggedTrims = new TreeMap<>();
+    /** The destinations for which the open round has yet to start a shipment. */
+    private final ArrayDeque<Destination> unstarted = new ArrayDeque<>();
+
     private final CoalescingTask roundTask;
     private final CoalescingTask progressTask;
 
@@ -90,6 +97,7 @@ final class Shipper {
     private Round round = new Round(0, 0);
     private boolean isRoundOpen;
     private long roundStartNanos;
+    private long lastStepNanos;
     private long requestedVersion;
     private RootCommand.@Nullable ShippingProgress progress;
     private boolean isClosed;
@@ -193,9 +201,9 @@ final class Shipper {
                 startRound();
             }
         }
-        if (isRoundOpen) {
+        if (isRoundOpen && startDueShipments()) {
             long remainingNanos =
-                    roundStartNanos + context.getTimeouts().extendTimeout(ROUND_TIMEOUT_NANOS) - context.getNanoTime();
+                    lastStepNanos + context.getTimeouts().extendTimeout(ROUND_TIMEOUT_NANOS) - context.getNanoTime();
             if (remainingNanos > 0 && destinations.stream().anyMatch(each -> !each.isLagging && isBehindRound(each))) {
                 roundTask.runWithin(remainingNanos);
             } else {
@@ -224,7 +232,41 @@ final class Shipper {
         isRoundOpen = true;
         roundStartNanos = context.getNanoTime();
         limit = computeLimit();
-        destinations.forEach(this::sendShipment);
+        // Origins whose rounds coincide begin with different destinations.
+        for (int offset = 0; offset < destinations.size(); offset++) {
+            Destination destination = destinations.get((shardId + offset) % destinations.size());
+            if (isBehindRound(destination)) {
+                unstarted.addLast(destination);
+            }
+        }
+        startShipments(SHIPMENTS_PER_STEP);
+    }
+
+    /** Returns true once all of the round's shipments have started. The steps span at most half of the rounds' interval. */
+    private boolean startDueShipments() {
+        if (unstarted.isEmpty()) {
+            return true;
+        }
+        long stepNanos = computeIntervalNanos() / 2 / Math.ceilDiv(destinations.size(), SHIPMENTS_PER_STEP);
+        if (progress == null || requestedVersion > progress.completeVersion()) {
+            startShipments(unstarted.size());
+        } else if (context.getNanoTime() - lastStepNanos >= stepNanos) {
+            startShipments(SHIPMENTS_PER_STEP);
+        }
+        if (!unstarted.isEmpty()) {
+            roundTask.runWithin(lastStepNanos + stepNanos - context.getNanoTime());
+        }
+        return unstarted.isEmpty();
+    }
+
+    private void startShipments(int maxCount) {
+        lastStepNanos = context.getNanoTime();
+        for (int count = 0; count < maxCount && !unstarted.isEmpty(); count++) {
+            Destination destination = unstarted.removeFirst();
+            if (isBehindRound(destination)) {
+                sendShipment(destination);
+            }
+        }
     }
 
     private void finishRound() {
