@@ -160,9 +160,16 @@ def compute_percentiles(name, values):
     return {f"{name}_p{percent}_millis": ordered[len(ordered) * percent // 100] for percent in (50, 99)}
 
 
-def run_load(options, directory, preload, duration, on_measurement_end=lambda: None):
+def wait_until_current(standby_port):
+    connection = open_connection(standby_port)
+    start_time_millis = call_api(connection, "/v1/replication")["timeMillis"]
+    while call_api(connection, "/v1/replication")["sourceTimeMillis"] < start_time_millis:
+        time.sleep(0.1)
+
+
+def run_load(options, directory, on_measurement_end=lambda: None):
     """Returns the figures of "bench" about checks, and the start of its measurement."""
-    arguments = ["--preload", preload, "--rate", options.rate, "--warmup", options.warmup, "--duration", duration]
+    arguments = ["--preload", options.rate, "--rate", options.rate, "--warmup", options.warmup, "--duration", options.duration]
     command = build_command(options.client_cpus, "bench", "--cluster", directory, *arguments, "--connections", 8192)
     lines = []
     start_time = 0.0
@@ -171,7 +178,7 @@ def run_load(options, directory, preload, duration, on_measurement_end=lambda: N
             lines.append(line.split())
             if line.startswith("step 1 begins"):
                 start_time = time.monotonic()
-                threading.Timer(duration, on_measurement_end).start()
+                threading.Timer(options.duration, on_measurement_end).start()
     if process.returncode != 0:
         raise RuntimeError(f"bench has returncode={process.returncode}: {lines[-20:]}")
     figures = {fields[0]: fields[1] for fields in lines if len(fields) == 2}
@@ -207,8 +214,10 @@ def run_benchmark(options, directory):
             source_urls = ",".join(f"http://127.0.0.1:{port}" for port in proxy_ports)
             replicate = subprocess.Popen(build_command(options.standby_cpus, "replicate", "--from", source_urls, "--to", standby_url))
             try:
+                run_command(options.client_cpus, "bench", "--cluster", source, "--preload", options.preload, "--duration", 0)
+                wait_until_current(standby_port)
                 probes = Probes(source_port, standby_port)
-                checks, start_time = run_load(options, source, options.preload, options.duration, probes.is_stopped.set)
+                checks, start_time = run_load(options, source, probes.is_stopped.set)
                 end_time = start_time + options.duration
                 run_command(options.client_cpus, "cluster", "promote", "--catch-up", "--url", standby_url)
                 call_api(open_connection(standby_port), "/v1/edges", {"edges": [{"source": "a:1", "target": "b:1"}]})
@@ -216,7 +225,7 @@ def run_benchmark(options, directory):
             finally:
                 replicate.terminate()
         results |= {"with_standby_" + name: value for name, value in checks.items()}
-        results |= {"alone_" + name: value for name, value in run_load(options, source, 100_000, options.duration)[0].items()}
+        results |= {"alone_" + name: value for name, value in run_load(options, source)[0].items()}
         return results | measure_increment(options, source_port, f"http://127.0.0.1:{source_port}")
 
 

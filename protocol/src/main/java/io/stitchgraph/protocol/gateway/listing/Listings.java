@@ -227,9 +227,17 @@ public final class Listings {
                 read,
                 shardId,
                 scan,
-                scan.limit(),
+                mayBeEmpty(position) ? 0 : scan.limit(),
                 response -> read.finish(_ -> decodeChunk(position, response.payload())));
         services.bulkReads().submitSlice(read, 1, slice);
+    }
+
+    /** Most sections of an increment's head have few items or none, so their first scans need not wait for each other. */
+    private static boolean mayBeEmpty(ExportChunk.Position position) {
+        return position.getAfterVersion() > 0
+                && position.shardPosition().length == 0
+                && position.section() != Section.EDGES
+                && position.section() != Section.BARE_NODES;
     }
 
     private ExportChunk decodeChunk(ExportChunk.Position position, Bytes payload) {
