@@ -114,8 +114,14 @@ class Probes:
         self.acknowledgements = []
         self.lag_samples = []
         self.event_count = 0
-        tasks = [(self.follow_feed, source_port + 1), (self.flag_components, source_port), (self.sample_lag, standby_port)]
-        self.threads = [threading.Thread(target=task, args=(open_connection(port),), daemon=True) for task, port in tasks]
+        tasks = [
+            (self.follow_feed, source_port + 1),
+            (self.flag_components, source_port),
+            (self.sample_lag, standby_port),
+        ]
+        self.threads = [
+            threading.Thread(target=task, args=(open_connection(port),), daemon=True) for task, port in tasks
+        ]
         for thread in self.threads:
             thread.start()
 
@@ -152,7 +158,11 @@ class Probes:
             if start_time <= sample_time <= end_time
         ]
         lags = [lag for sample_time, lag in self.lag_samples if start_time <= sample_time <= end_time]
-        return {"feed_events": self.event_count, **compute_percentiles("feed", latencies), **compute_percentiles("lag", lags)}
+        return {
+            "feed_events": self.event_count,
+            **compute_percentiles("feed", latencies),
+            **compute_percentiles("lag", lags),
+        }
 
 
 def compute_percentiles(name, values):
@@ -169,7 +179,16 @@ def wait_until_current(standby_port):
 
 def run_load(options, directory, on_measurement_end=lambda: None):
     """Returns the figures of "bench" about checks, and the start of its measurement."""
-    arguments = ["--preload", options.rate, "--rate", options.rate, "--warmup", options.warmup, "--duration", options.duration]
+    arguments = [
+        "--preload",
+        options.rate,
+        "--rate",
+        options.rate,
+        "--warmup",
+        options.warmup,
+        "--duration",
+        options.duration,
+    ]
     command = build_command(options.client_cpus, "bench", "--cluster", directory, *arguments, "--connections", 8192)
     lines = []
     start_time = 0.0
@@ -212,16 +231,23 @@ def run_benchmark(options, directory):
         sizes = (options.standby_servers, options.standby_shards, standby_port)
         with start_cluster(directory / "standby", options.standby_cpus, *sizes):
             source_urls = ",".join(f"http://127.0.0.1:{port}" for port in proxy_ports)
-            replicate = subprocess.Popen(build_command(options.standby_cpus, "replicate", "--from", source_urls, "--to", standby_url))
+            replicate = subprocess.Popen(
+                build_command(options.standby_cpus, "replicate", "--from", source_urls, "--to", standby_url)
+            )
             try:
-                run_command(options.client_cpus, "bench", "--cluster", source, "--preload", options.preload, "--duration", 0)
+                run_command(
+                    options.client_cpus, "bench", "--cluster", source, "--preload", options.preload, "--duration", 0
+                )
                 wait_until_current(standby_port)
                 probes = Probes(source_port, standby_port)
                 checks, start_time = run_load(options, source, probes.is_stopped.set)
                 end_time = start_time + options.duration
                 run_command(options.client_cpus, "cluster", "promote", "--catch-up", "--url", standby_url)
                 call_api(open_connection(standby_port), "/v1/edges", {"edges": [{"source": "a:1", "target": "b:1"}]})
-                results = {"pause_seconds": time.monotonic() - end_time, **probes.summarize_samples(start_time, end_time - 1)}
+                results = {
+                    "pause_seconds": time.monotonic() - end_time,
+                    **probes.summarize_samples(start_time, end_time - 1),
+                }
             finally:
                 replicate.terminate()
         results |= {"with_standby_" + name: value for name, value in checks.items()}
