@@ -7,10 +7,10 @@ import static io.stitchgraph.simulation.ViolationError.checkThat;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.protocol.api.RemovalRequest;
-import io.stitchgraph.protocol.api.Setting;
-import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.protocol.operation.Setting;
+import io.stitchgraph.protocol.operation.Settings;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.simulation.Remover.Selection;
 import java.time.Duration;

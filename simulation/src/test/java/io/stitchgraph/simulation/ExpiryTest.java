@@ -5,11 +5,11 @@ import static io.stitchgraph.simulation.ScriptedRemovals.createStar;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.RemovalRequest;
-import io.stitchgraph.protocol.api.Setting;
-import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.protocol.operation.Setting;
+import io.stitchgraph.protocol.operation.Settings;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.simulation.Remover.Selection;
 import java.time.Duration;

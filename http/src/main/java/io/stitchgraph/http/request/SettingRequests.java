@@ -1,6 +1,6 @@
 package io.stitchgraph.http.request;
 
-import io.stitchgraph.protocol.api.Setting;
+import io.stitchgraph.protocol.operation.Setting;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.EnumMap;

@@ -8,6 +8,8 @@ import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.PartEnd;
+import io.stitchgraph.protocol.operation.Setting;
+import io.stitchgraph.protocol.operation.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.coordinator;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -18,6 +17,7 @@ import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.operation.RemovalTable;
+import io.stitchgraph.protocol.operation.Settings;
 import io.stitchgraph.protocol.operation.UploadVolume;
 import java.util.ArrayDeque;
 import java.util.HashMap;

@@ -2,7 +2,6 @@ package io.stitchgraph.protocol.operation;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.Settings;
 import io.stitchgraph.protocol.block.BlockChange;
 import org.jspecify.annotations.Nullable;
 

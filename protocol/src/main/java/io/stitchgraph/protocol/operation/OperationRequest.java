@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.operation;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
-import io.stitchgraph.protocol.api.Settings;
 import java.util.List;
 import java.util.function.Function;
 

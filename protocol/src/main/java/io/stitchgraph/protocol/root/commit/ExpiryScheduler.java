@@ -1,12 +1,12 @@
 package io.stitchgraph.protocol.root.commit;
 
-import io.stitchgraph.protocol.api.Setting;
 import io.stitchgraph.protocol.coordinator.OperationLeader;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.RemovalDefinition;
+import io.stitchgraph.protocol.operation.Setting;
 import io.stitchgraph.protocol.root.state.RootState;
 import io.stitchgraph.storage.edge.RemovalRule;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package io.stitchgraph.protocol.api;
+package io.stitchgraph.protocol.operation;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;

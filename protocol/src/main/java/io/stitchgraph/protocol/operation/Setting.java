@@ -1,4 +1,4 @@
-package io.stitchgraph.protocol.api;
+package io.stitchgraph.protocol.operation;
 
 /** The settings that the root replicates, and that can change while the cluster runs. Each is a number of days. The ordinals are stored. */
 public enum Setting {
