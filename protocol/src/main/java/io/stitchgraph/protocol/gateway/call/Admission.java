@@ -24,7 +24,10 @@ public final class Admission {
     private static final int REDUNDANT_EDGES_PER_COST = 8;
 
     /** An estimate admits up to this many edges that are not looked up, or costLimit if that is higher. */
-    private static final int MAX_ESTIMATED_EDGES = 8192;
+    private static final int MAX_ESTIMATED_EDGES = 12_288;
+
+    /** A small costLimit is a share of the root's window, so it still admits this many edges without pairs. */
+    private static final int MIN_REDUNDANT_EDGE_LIMIT = 65_536;
 
     private final ServerContext context;
     private final String requestClass;
@@ -43,6 +46,7 @@ public final class Admission {
     private boolean isSweepScheduled;
     private long sweepNanos;
     private long costInFlight;
+    private long redundantEdgesPerCost = REDUNDANT_EDGES_PER_COST;
 
     /** The cost of an edge in the last resolved writes. It rises at once, and falls slowly. */
     private double edgeCost = 1;
@@ -93,6 +97,7 @@ public final class Admission {
         }
         long chargedCost = Math.min(cost, costLimit - costLimit / 4);
         costInFlight += chargedCost;
+        redundantEdgesPerCost = Math.max(REDUNDANT_EDGES_PER_COST, MIN_REDUNDANT_EDGE_LIMIT / costLimit);
         long nowNanos = context.getNanoTime();
         long timeoutNanos = Math.min(timeoutMillis, Integer.MAX_VALUE) * MILLISECOND;
         int slot = freeSlots.isEmpty() ? addSlot() : freeSlots.popInt();
@@ -108,7 +113,7 @@ public final class Admission {
 
     /** The limit of writes protects the root's window, which only pairs enter. The cost may exceed its estimate. */
     void releaseItems(int slot, int edgeCount, int pairCount) {
-        int pairCost = pairCount + (edgeCount - pairCount) / REDUNDANT_EDGES_PER_COST;
+        long pairCost = pairCount + (edgeCount - pairCount) / redundantEdgesPerCost;
         double sample = (double) pairCost / edgeCount;
         edgeCost = Math.max(sample, edgeCost + (sample - edgeCost) / 4);
         long cost = Math.max(minCosts[slot], REQUEST_COST + pairCost);

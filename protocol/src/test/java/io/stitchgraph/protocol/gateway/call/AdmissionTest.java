@@ -26,7 +26,7 @@ class AdmissionTest {
 
         first.releaseItems(1000, 200);
         second.releaseItems(1000, 0);
-        assertThat(admission.getCostInFlight()).isEqualTo(Admission.REQUEST_COST + 200 + 800 / 8 + 600);
+        assertThat(admission.getCostInFlight()).isEqualTo(Admission.REQUEST_COST + 200 + 800 / 32 + 600);
         Request<Long> third = startWrite(1000, Admission.REQUEST_COST, 1000);
         List.of(first, second, third).forEach(write -> write.complete(1L));
 
@@ -42,9 +42,9 @@ class AdmissionTest {
             write.releaseItems(1000, 0);
             write.complete(1L);
         }
-        assertThat(admission.estimateEdgeCost(1000, 4 * COST_LIMIT)).isEqualTo(1000);
+        assertThat(admission.estimateEdgeCost(1000, 6 * COST_LIMIT)).isEqualTo(1000);
         int estimate = admission.estimateEdgeCost(1000, COST_LIMIT);
-        assertThat(estimate).isEqualTo(250);
+        assertThat(estimate).isEqualTo(167);
 
         List<Request<Long>> writes = Stream.generate(() -> startWrite(estimate, Admission.REQUEST_COST, 1000))
                 .limit(7)
@@ -54,7 +54,7 @@ class AdmissionTest {
         assertThat(errors).isEmpty();
         assertThat(admission.estimateEdgeCost(1000, COST_LIMIT)).isEqualTo(1000);
         assertThat(admission.getCostInFlight()).isEqualTo(7 * Admission.REQUEST_COST + 6 * estimate + 1000);
-        startWrite(100, Admission.REQUEST_COST, 1000);
+        startWrite(estimate, Admission.REQUEST_COST, 1000);
         assertThat(errors).containsExactly(ErrorCode.RESOURCE_EXHAUSTED);
         writes.forEach(write -> write.complete(1L));
         assertThat(admission.getCostInFlight()).isZero();
