@@ -51,6 +51,15 @@ Release 0.5.0 has 1,053,000 frames between 200 servers, so the last row is 0.28 
 
 A shard's entry has one or two payments there, so a second entry in flight costs nearly as many frames as the first. With one, as in 0.5.0, `TrafficMeter 200 300000 40000 --delay-micros 300` has 980,000 frames instead of 1,063,000, and writes take 27.8 / 35.6 ms instead of 27.3 / 34.9. On real machines the second entry had [gained nothing](write-path.md#each-change-alone), so a cluster with relays has one again.
 
+**A report was paced three times:** by its shard's server, by the relay's own spacing, and by the relay's link. On [real machines](where-the-time-goes.md) the way to the root and back took 20 ms at a round trip of 4. These runs have `--delay-micros 500`, which gives that round trip:
+
+| Variant | Frames | Root's leader | Write | Fresh read |
+| --- | --- | --- | --- | --- |
+| Before | 925 | 13 | 33.1 / 42.8 | 16.6 / 22.6 |
+| The relay's frames to the root are not held again | 943 | 18 | 31.4 / 40.9 | 14.5 / 20.1 |
+| **and neither are reports to the relay** | 956 | 18 | 30.1 / 39.1 | 14.5 / 20.0 |
+| Dedicated servers never pace (not kept, for the root's frames) | 967 | 23 | 31.4 / 41.1 | 12.6 / 17.8 |
+
 **Every origin shipped at the same instant.** Rounds begin with the first write and have one interval, so once a second each server sent 181 shipments and received as many. A measurement of 250 ms had missed them, and the counters of real machines showed 33,000 a second. A round now starts eight at a time, over half of its interval. With `--millis 1100`, the busiest 10 ms have 1.34 million frames a second instead of 2.67, against a mean of 1.17. The price is that edges which no read waits for arrive up to half an interval later.
 
 ## Steps that were not built

@@ -51,7 +51,11 @@ final class RootUplink {
             return;
         }
         flushNanos = nowNanos;
-        queue.forEach(queued -> context.send(queued.serverId(), queued.message()));
+        for (Queued queued : queue) {
+            context.send(queued.serverId(), queued.message());
+            // It has waited here already.
+            context.messenger().markUrgent(queued.serverId());
+        }
         queue.clear();
     }
 }

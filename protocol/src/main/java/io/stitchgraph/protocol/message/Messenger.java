@@ -161,6 +161,14 @@ public final class Messenger {
         }
     }
 
+    /** Keeps the open frame to destinationId, if there is one, from being held. */
+    public void markUrgent(int destinationId) {
+        Outbox outbox = outboxes.get(destinationId);
+        if (outbox != null && outbox.frame.getLength() > 0) {
+            outbox.isUrgent = true;
+        }
+    }
+
     /** Returns a frame that holds only messages, without the filter's header. */
     public byte[] encodeFrame(List<? extends Message> messages) {
         var writer = writeStamp(new ByteWriter());

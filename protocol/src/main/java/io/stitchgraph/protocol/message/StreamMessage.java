@@ -185,11 +185,6 @@ public sealed interface StreamMessage extends Message {
         }
 
         @Override
-        public boolean canWait() {
-            return true;
-        }
-
-        @Override
         public void encode(ByteWriter writer) {
             MessageCodec.encode(command, writer);
         }

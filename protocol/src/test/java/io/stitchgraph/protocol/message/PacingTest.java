@@ -76,6 +76,23 @@ class PacingTest {
     }
 
     @Test
+    void sendsAFrameThatIsMarkedUrgentAtOnce() {
+        messenger.setRoundTripNanos(ROUND_TRIP_NANOS);
+        sendForOneSecond(PEER_COUNT);
+        var query = new ReadVersionMessage.Query(0, true);
+
+        server.runTask(() -> {
+            List.of(1, 2).forEach(peerId -> messenger.send(peerId, query));
+            messenger.flushOutboxes();
+            server.takeMessages(Message.class);
+            List.of(1, 2).forEach(peerId -> messenger.send(peerId, query));
+            messenger.markUrgent(2);
+        });
+
+        assertThat(server.takeReceiverIds(Message.class)).containsExactly(2);
+    }
+
+    @Test
     void holdsNothingBelowTheBudget() {
         messenger.setRoundTripNanos(ROUND_TRIP_NANOS);
 
