@@ -41,6 +41,11 @@
       <artifactId>stitchgraph-example</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <!-- target/lib receives stitchgraph.jar and every jar that its manifest names. -->

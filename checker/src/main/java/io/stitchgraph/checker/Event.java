@@ -38,7 +38,8 @@ sealed interface Event {
         boolean succeeded() {
             return status == 200
                     || (status == 202
-                            && Set.of(Request.REMOVALS, Request.UNBLOCKS).contains(request.path()));
+                            && Set.of(Request.REMOVALS, Request.UNBLOCKS, Request.RETENTION)
+                                    .contains(request.path()));
         }
 
         JsonNode parseResponse() {

@@ -43,6 +43,8 @@ final class HistoryChecker {
             "removals",
             "skipped edges",
             "stale answers",
+            "statuses of completed retentions",
+            "responses with status 410",
             "responses with status 400");
 
     private final Report report = new Report();
@@ -53,6 +55,7 @@ final class HistoryChecker {
     private final Map<Placement, Placement> distinctPlacements = new HashMap<>();
     private final List<Fault> faults = new ArrayList<>();
     private final RemovalHistory removals = new RemovalHistory();
+    private final RetentionHistory retentions = new RetentionHistory(report);
     private final GapMeter gapMeter = new GapMeter();
     private final ResponseChecker responseChecker = new ResponseChecker(acknowledgedVersions, faults, report);
     private long maxRestoredCheckpointCount;
@@ -84,6 +87,7 @@ final class HistoryChecker {
     private void collectEvent(Event event) {
         if (event instanceof Exchange step && step.request().isOperationStep()) {
             runGuarded(step, () -> removals.addExchange(step));
+            runGuarded(step, () -> retentions.addExchange(step));
         }
         switch (event) {
             case Fault fault -> faults.add(fault);
@@ -127,6 +131,9 @@ final class HistoryChecker {
         var majorityChecker = new MajorityChecker(finalExport, model, faults, placementsByMicros, report);
         var operationChecker = new OperationChecker(oracle, observedVersions, report);
         HistoryFile.readEvents(historyFile, event -> {
+            if (event instanceof Exchange refusal && refusal.status() == 410) {
+                runGuarded(refusal, () -> retentions.checkRefusal(refusal));
+            }
             if (event instanceof Exchange exchange && exchange.request().isOperationStep()) {
                 runGuarded(exchange, () -> {
                     if (exchange.status() > 400) {
@@ -188,6 +195,7 @@ final class HistoryChecker {
                     Rule.DURABILITY, "the final graph has only version=" + finalExport.getVersion(), exchange);
         } else if (version >= 0) {
             responseChecker.checkVersion(exchange, version);
+            retentions.checkAnswer(exchange, version);
             exchangeChecker.checkAnswer(exchange, version);
             searchChecker.checkAnswer(exchange, version);
         } else if (exchange.status() == 422) {

@@ -60,7 +60,9 @@ final class OperationChecker {
                         body.path("operationId")
                                 .asText(status.path("operationId").asText()));
         if (exchange.status() == 400
-                && (request.path().equals(Request.REMOVALS) || request.path().equals(Request.UNBLOCKS))) {
+                && (request.path().equals(Request.REMOVALS)
+                        || request.path().equals(Request.UNBLOCKS)
+                        || request.path().equals(Request.RETENTION))) {
             report.addViolation(Rule.ERRORS, "a valid request was called invalid", exchange);
         }
         if (operationId.isEmpty()) {

@@ -140,13 +140,13 @@ final class OperationClient {
                 .parseResponse();
     }
 
-    /** Each of these requests is idempotent. A 400 is the answer of an operation that has failed. */
+    /** Each of these requests is idempotent. A 400 is the answer of an operation that has failed, and a 410 that of one whose version a retention has deleted. */
     Exchange sendUntilVerdict(RandomGenerator random, Request request) throws InterruptedException {
         return Recorder.sendUntil(
                 client,
                 () -> client.chooseServerId(random),
                 request.withPurpose(Purpose.OPERATION),
                 Recorder.OPERATION_TIMEOUT,
-                exchange -> exchange.succeeded() || exchange.status() == 400);
+                exchange -> exchange.succeeded() || exchange.status() == 400 || exchange.status() == 410);
     }
 }

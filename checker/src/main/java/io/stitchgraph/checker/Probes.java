@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -15,9 +16,13 @@ import java.util.stream.IntStream;
  * its summary is on its own shard. The load may use the other keys.
  *
  * @param keysByShard at least two keys for each shard
- * @param version a version that contains all keys
+ * @param version a version that contains all keys, and that retention has not deleted
  */
-record Probes(List<List<String>> keysByShard, long version) {
+record Probes(List<List<String>> keysByShard, AtomicLong version) {
+    Probes(List<List<String>> keysByShard, long version) {
+        this(keysByShard, new AtomicLong(version));
+    }
+
     private static final int CANDIDATES_PER_SHARD = 30;
     private static final int CANDIDATES_PER_WRITE = 1000;
 
@@ -75,7 +80,7 @@ record Probes(List<List<String>> keysByShard, long version) {
 
     /** Returns a read that needs shardId, but not the root group. */
     Request createPinnedProbe(int shardId) {
-        return createShardProbe(shardId, false).withParameter("version", version);
+        return createShardProbe(shardId, false).withParameter("version", version.get());
     }
 
     private static Request createRequest(List<String> keys, boolean isWrite) {

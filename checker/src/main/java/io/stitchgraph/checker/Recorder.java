@@ -70,7 +70,8 @@ final class Recorder {
         Probes probes = Probes.discoverKeys(this, client.chooseServerId(random), client.getShardCount());
         waitForService(probes);
         var operations = new OperationClient(client, generator);
-        var removals = new RemovalClient(client, generator, operations);
+        var retentions = new RetentionClient(client, generator, operations, probes);
+        var removals = new RemovalClient(client, generator, operations, retentions);
         removals.prepareExpiries(random, history::getTimeMicros);
         for (int count = 0; count < RequestGenerator.INITIAL_GIANT_SIZE; count += PRELOAD_BATCH_SIZE) {
             generator.setPreloadVersion(sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE))
@@ -85,8 +86,11 @@ final class Recorder {
             sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
             waitForService(probes);
             operations.runLoad(random, false);
-            for (RemovalClient.Kind kind :
-                    List.of(RemovalClient.Kind.BRIDGE, RemovalClient.Kind.BLOCK, RemovalClient.Kind.EXPIRY)) {
+            for (RemovalClient.Kind kind : List.of(
+                    RemovalClient.Kind.BRIDGE,
+                    RemovalClient.Kind.RETENTION,
+                    RemovalClient.Kind.BLOCK,
+                    RemovalClient.Kind.EXPIRY)) {
                 removals.runOperation(random, kind);
             }
             operations.runAudit(random);
@@ -95,7 +99,8 @@ final class Recorder {
         }
         try {
             removals.finishPendingOperation(random);
-            readFinalGraph(probes, removals.getRemovalVersions());
+            retentions.finishRetentions(random);
+            readFinalGraph(probes, retentions, removals.getRemovalVersions());
         } catch (StallException e) {
             history.appendEvent(new Event.Stall(e.toString()));
         }
@@ -215,13 +220,14 @@ final class Recorder {
         }
     }
 
-    private void readFinalGraph(Probes probes, List<Long> removalVersions) throws InterruptedException {
+    private void readFinalGraph(Probes probes, RetentionClient retentions, List<Long> removalVersions)
+            throws InterruptedException {
         long version = sendUntilSuccess(probes.createGapProbe(true).withPurpose(Purpose.LOAD))
                 .parseVersion();
         generator.addVersion(version);
-        exportShards(version);
+        retentions.exportShards(random, version);
         for (long removalVersion : removalVersions) {
-            exportShards(removalVersion - 1);
+            retentions.exportShards(random, removalVersion - 1);
         }
         sendUntilSuccess(
                 Request.createGet(Request.EXPORT).withParameter("version", generator.chooseAnyVersion(random)));
@@ -235,14 +241,5 @@ final class Recorder {
                             .toList()));
         }
         waitForSuccesses(tasks);
-    }
-
-    private void exportShards(long version) throws InterruptedException {
-        for (int shardId = 0; shardId < client.getShardCount(); shardId++) {
-            sendUntilSuccess(Request.createGet(Request.EXPORT)
-                    .withParameter("shard", shardId)
-                    .withParameter("version", version)
-                    .withPurpose(Purpose.FINAL_EXPORT));
-        }
     }
 }

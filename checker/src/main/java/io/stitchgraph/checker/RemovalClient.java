@@ -28,6 +28,8 @@ final class RemovalClient {
         BRIDGE,
         EDGES,
         NODES,
+        /** Of the versions before the last removal. It runs beside the later operations. */
+        RETENTION,
         BLOCK,
         UNBLOCK,
         LOAD,
@@ -43,6 +45,7 @@ final class RemovalClient {
     private final RecordingClient client;
     private final RequestGenerator generator;
     private final OperationClient operations;
+    private final RetentionClient retentions;
     private final AtomicInteger turnCount = new AtomicInteger();
     private final List<Long> removalVersions = new ArrayList<>();
 
@@ -54,7 +57,12 @@ final class RemovalClient {
     private Instant lastSeenTime = Instant.EPOCH;
     private long lastSeenMicros;
 
-    RemovalClient(RecordingClient client, RequestGenerator generator, OperationClient operations) {
+    RemovalClient(
+            RecordingClient client,
+            RequestGenerator generator,
+            OperationClient operations,
+            RetentionClient retentions) {
+        this.retentions = retentions;
         this.client = client;
         this.generator = generator;
         this.operations = operations;
@@ -98,6 +106,10 @@ final class RemovalClient {
         finishPendingOperation(random);
         // The check reads the time of an expiry on the history's clock from its requestId.
         String requestId = "removal-" + ++operationCount + (kind == Kind.EXPIRY ? "-" + lastSeenMicros : "");
+        if (kind == Kind.RETENTION) {
+            retentions.startRetention(random, requestId, removalVersions);
+            return;
+        }
         List<String> readKeys = new ArrayList<>();
         Map<String, Object> body = new HashMap<>(createSelector(random, kind, requestId, readKeys));
         if (body.isEmpty()) {
@@ -159,6 +171,7 @@ final class RemovalClient {
                         ? Map.of("nodes", RequestGenerator.JUNK_KEYS, "block", true)
                         : Map.of("nodes", RequestGenerator.JUNK_KEYS.subList(0, 2));
             }
+            case RETENTION -> Map.of();
             case LOAD -> {
                 String loadId = operations.takeDoneLoadId();
                 yield loadId == null ? Map.of() : Map.of("loadOperationId", loadId);

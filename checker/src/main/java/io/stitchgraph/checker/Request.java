@@ -33,6 +33,7 @@ record Request(
     static final String REMOVALS = "/v1/removals";
     static final String SETTINGS = "/v1/admin/settings";
     static final String UNBLOCKS = "/v1/unblocks";
+    static final String RETENTION = "/v1/admin/retention";
     static final String OPERATION = "/v1/operations/";
     static final String CANCEL_OPERATION = "/v1/operations/cancel";
 

@@ -46,6 +46,7 @@ final class RequestGenerator {
     private final ReadableVersions versions = new ReadableVersions();
     private final AtomicReferenceArray<@Nullable Edge> recentEdges = new AtomicReferenceArray<>(RECENT_EDGE_COUNT);
     private volatile long preloadVersion;
+    private volatile long oldestVersion;
 
     /** Makes version, which a write returned, available to pinned reads. */
     void addVersion(long version) {
@@ -253,8 +254,13 @@ final class RequestGenerator {
         return versions.chooseVersion(random, random.nextBoolean() ? 20 : Long.MAX_VALUE);
     }
 
+    /** Returns a version that no retention deletes. */
     long chooseAnyVersion(RandomGenerator random) {
-        return versions.chooseVersion(random, Long.MAX_VALUE);
+        return Math.max(oldestVersion, versions.chooseVersion(random, Long.MAX_VALUE));
+    }
+
+    void setOldestVersion(long version) {
+        oldestVersion = version;
     }
 
     Request addReadMode(RandomGenerator random, Request request) {

@@ -10,6 +10,7 @@ import io.stitchgraph.cli.query.BansCommand;
 import io.stitchgraph.cli.query.ChangesCommand;
 import io.stitchgraph.cli.query.ComponentCommand;
 import io.stitchgraph.cli.query.ConnectedCommand;
+import io.stitchgraph.cli.query.EraseCommand;
 import io.stitchgraph.cli.query.ExportCommand;
 import io.stitchgraph.cli.query.HubsCommand;
 import io.stitchgraph.cli.query.MembersCommand;
@@ -17,6 +18,7 @@ import io.stitchgraph.cli.query.NeighborsCommand;
 import io.stitchgraph.cli.query.OperationsCommand;
 import io.stitchgraph.cli.query.PathCommand;
 import io.stitchgraph.cli.query.RemoveCommand;
+import io.stitchgraph.cli.query.RetainCommand;
 import io.stitchgraph.cli.query.SettingsCommand;
 import io.stitchgraph.cli.query.StatusCommand;
 import io.stitchgraph.cli.query.UnblockCommand;
@@ -111,6 +113,8 @@ public final class Main {
                 RemoveCommand.class,
                 SettingsCommand.class,
                 UnblockCommand.class,
+                EraseCommand.class,
+                RetainCommand.class,
                 StatusCommand.class,
                 AuditCommand.class,
                 OperationsCommand.class);

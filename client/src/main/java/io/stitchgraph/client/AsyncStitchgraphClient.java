@@ -357,6 +357,13 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return postOperation("/v1/removals", removal.encodeBody());
     }
 
+    public CompletableFuture<OperationStatus> startRetention(long oldestVersion) {
+        return postOperation("/v1/admin/retention", RequestEncoder.encodeObject(json -> {
+            json.writeNumberField("oldestVersion", oldestVersion);
+            json.writeStringField("requestId", UUID.randomUUID().toString());
+        }));
+    }
+
     public CompletableFuture<OperationStatus> unblockNodes(List<String> nodes) {
         return postOperation("/v1/unblocks", RequestEncoder.encodeObject(json -> {
             RequestEncoder.writeStrings(json, "nodes", nodes);

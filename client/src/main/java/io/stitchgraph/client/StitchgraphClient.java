@@ -417,6 +417,11 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.startRemoval(removal));
     }
 
+    /** Starts to delete every version before oldestVersion, which cannot be undone. Needs the admin role. */
+    public OperationStatus startRetention(long oldestVersion) {
+        return transport.await(() -> async.startRetention(oldestVersion));
+    }
+
     /** Ends the blocks of up to 10,000 nodes. The result is done, and its nodeCount says how many had one. Needs the admin role. */
     public OperationStatus unblockNodes(List<String> nodes) {
         return transport.await(() -> async.unblockNodes(nodes));

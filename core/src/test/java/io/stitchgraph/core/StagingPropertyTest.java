@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.delta.ChunkWriter;
 import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.core.label.BaseLoader;
+import io.stitchgraph.core.label.BaseWriter;
+import io.stitchgraph.core.label.LabelBase;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.core.merge.StitcherSwitch;
@@ -90,6 +93,79 @@ class StagingPropertyTest {
                         .sorted(Comparator.reverseOrder())
                         .limit(10)
                         .toList());
+    }
+
+    /** One replica keeps all versions, and the other repeatedly starts again from a base. Listings alternate between them. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void readsTheSameFromABase(int seed) {
+        random = new SplittableRandom(seed);
+        keyCount = seed % 8 == 0 ? 6000 : 400;
+        var partitioner = new Partitioner(seed, SHARD_COUNT, -1L);
+        early = new TestGraph(partitioner, 16, HEAVY_THRESHOLD);
+        late = new TestGraph(partitioner, 16, HEAVY_THRESHOLD);
+        for (int round = 0; round < 4; round++) {
+            writeVersion();
+            runLoad(random.nextInt(4) == 0);
+            runRemoval(/* isDropped= */ false);
+            writeVersion();
+            long baseVersion = late.version;
+            late.indexes.replaceAll(index -> createFromBase(index, baseVersion));
+            late.indexes.replaceAll(index -> random.nextBoolean() ? index : copyThroughImage(index));
+            snapshots.subList(0, snapshots.size() - 1).clear();
+            if (random.nextBoolean()) {
+                writeVersion();
+            }
+            runRemoval(random.nextInt(4) == 0);
+            runLoad(random.nextInt(4) == 0);
+            writeVersion();
+            snapshots.forEach(this::checkSnapshot);
+            snapshots.forEach(this::checkBanChanges);
+            for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+                LabelIndex complete = early.indexes.get(shardId);
+                for (Snapshot snapshot : snapshots) {
+                    assertSameNodes(late.indexes.get(shardId), complete, snapshot.version());
+                }
+                assertSameNodes(createFromBase(complete, baseVersion), complete, baseVersion);
+                assertThat(late.indexes.get(shardId).getNodeCount()).isEqualTo(complete.getNodeCount());
+            }
+            assertThat(late.runRankingScans()).isEqualTo(early.runRankingScans());
+        }
+    }
+
+    private LabelIndex createFromBase(LabelIndex source, long version) {
+        var index = new LabelIndex(early.partitioner, source.getShardId(), HEAVY_THRESHOLD, TestGraph.MEMORY);
+        var loader = new BaseLoader(index, early.partitioner);
+        for (var writer = new BaseWriter(source, new LabelBase(version, 0, List.of())); !writer.isDone(); ) {
+            writer.runStep();
+            loader.applyChunk(writer.drainChunk());
+        }
+        return index;
+    }
+
+    private LabelIndex copyThroughImage(LabelIndex source) {
+        var index = new LabelIndex(early.partitioner, source.getShardId(), HEAVY_THRESHOLD, TestGraph.MEMORY);
+        new ImageCopier(source).restoreImage(index);
+        return index;
+    }
+
+    private static void assertSameNodes(LabelIndex actual, LabelIndex expected, long version) {
+        assertThat(describeNodes(actual, version)).isEqualTo(describeNodes(expected, version));
+    }
+
+    private static List<String> describeNodes(LabelIndex index, long version) {
+        return TestGraph.readAllSlices(position -> index.listNodes(version, position, 50), 50).stream()
+                .map(node -> "%s %d %b %d %s"
+                        .formatted(
+                                new String(node.key(), UTF_8),
+                                node.label(),
+                                node.banned(),
+                                index.findFirstVersion(node.key(), version),
+                                Labels.getHomeShard(node.label()) == index.getShardId()
+                                                && index.findSummary(node.label(), version) instanceof Summary summary
+                                        ? summary.size() + "/" + summary.bannedCount()
+                                        : ""))
+                .toList();
     }
 
     @Test

@@ -443,6 +443,26 @@ paths:
               schema: { $ref: "#/components/schemas/Operation" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/admin/retention:
+    post:
+      operationId: startRetention
+      summary: Deletes every version before oldestVersion. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Retention" }
+            example: { oldestVersion: 0 }
+      responses:
+        "202":
+          description: The operation is durable. It is done once no server has a file with the deleted versions.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Operation" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/unblocks:
     post:
       operationId: unblockNodes
@@ -520,7 +540,7 @@ paths:
   /v1/operations/cancel:
     post:
       operationId: cancelOperation
-      summary: Fails an operation, unless it has ended. Needs the write role, and the admin role for a removal or an unblock.
+      summary: Fails an operation, unless it has ended. Needs the write role, and the admin role for a removal, a retention or an unblock.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
@@ -1436,6 +1456,11 @@ components:
           minimum: 0.000001
           maximum: 36500
           description: The precision of expiry. The default is a tenth of edgeLifetimeDays, and at most 6.
+        historyDays:
+          type: [number, "null"]
+          minimum: 0.000001
+          maximum: 36500
+          description: Retention routinely deletes the versions that are older. Off by default.
     RemovalStart:
       type: object
       description: It has exactly one of edges, nodes, loadOperationId, lastSeenBefore, and fromVersion with toVersion.
@@ -1460,6 +1485,13 @@ components:
         lastSeenBefore: { type: string, format: date-time, description: Matches the edges that no write has named since this time. It may be rounded down by a week. }
         removeIsolatedNodes: { type: boolean, default: false, description: Also removes the unbanned nodes that are left without an edge. }
         dryRun: { type: boolean, default: false, description: Only reports removedEdgeCount. }
+        requestId: { type: string, maxLength: 128, description: A request with the same id returns the same operation. }
+    Retention:
+      type: object
+      additionalProperties: false
+      required: [oldestVersion]
+      properties:
+        oldestVersion: { $ref: "#/components/schemas/Version" }
         requestId: { type: string, maxLength: 128, description: A request with the same id returns the same operation. }
     Unblock:
       type: object
@@ -1506,7 +1538,7 @@ components:
       properties:
         operationId: { type: string }
         state: { type: string, enum: [running, done, failed] }
-        kind: { type: string, description: "load, audit, removal, unblock, or block for the blocks of an export; later releases add kinds." }
+        kind: { type: string, description: "load, audit, removal, retention, unblock, or block for the blocks of an export; later releases add kinds." }
         name: { type: string }
         attempt: { type: integer }
         version: { type: [integer, "null"], format: int64, description: "The version that it made or audited, once done." }

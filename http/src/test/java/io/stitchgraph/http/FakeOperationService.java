@@ -87,6 +87,15 @@ final class FakeOperationService implements OperationService {
     }
 
     @Override
+    public void startRetention(
+            String requestId, long oldestVersion, long timeoutMillis, Callback<OperationStatus> callback) {
+        startOperation(
+                new OperationRecord.Definition(OperationKind.RETENTION, requestId, TAG, oldestVersion, 0),
+                null,
+                callback);
+    }
+
+    @Override
     public void unblockNodes(
             String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback) {
         changeBlocks(OperationKind.UNBLOCK, requestId, blocks.createUnblock(keys), callback);

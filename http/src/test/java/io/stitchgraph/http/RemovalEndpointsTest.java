@@ -50,6 +50,19 @@ class RemovalEndpointsTest {
     }
 
     @Test
+    void startsRetentionOnlyForAdminWithOldestVersion() throws IOException {
+        String path = "/v1/admin/retention";
+        server.connect().post(path, "{'oldestVersion':7}", WRITER).assertError(403, "PERMISSION_DENIED");
+        for (String body :
+                List.of("{}", "{'oldestVersion':-1}", "{'oldestVersion':'7'}", "{'oldestVersion':7,'dryRun':true}")) {
+            client.post(path, body, ADMIN).assertError(400, "INVALID_ARGUMENT");
+        }
+        RawClient.Response accepted = client.post(path, "{'oldestVersion':7}", ADMIN);
+        assertThat(accepted.status()).isEqualTo(202);
+        assertThat(accepted.parseJson().get("kind").asText()).isEqualTo("retention");
+    }
+
+    @Test
     void keepsDryRunApartFromRemovalWithSameRequestId() throws IOException {
         List<String> operationIds = new ArrayList<>();
         for (boolean isDryRun : new boolean[] {true, false, false}) {

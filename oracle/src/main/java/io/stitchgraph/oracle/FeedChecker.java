@@ -2,8 +2,9 @@ package io.stitchgraph.oracle;
 
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,7 +28,15 @@ final class FeedChecker {
         }
     }
 
-    void checkFeed(long afterVersion, long resolvedVersion, List<FeedEvent> events, Object evidence) {
+    /** Retention has deleted the versions before oldestVersion, so no answer may have named their components. */
+    private static FeedEvent omitUnreadIds(FeedEvent event, long oldestVersion) {
+        return event instanceof FeedEvent.Flagged flagged && event.version() <= oldestVersion
+                ? new FeedEvent.Flagged(event.version(), "", flagged.previousSize(), "")
+                : event;
+    }
+
+    void checkFeed(
+            long afterVersion, long resolvedVersion, long oldestVersion, List<FeedEvent> events, Object evidence) {
         for (int index = 1; index < events.size(); index++) {
             if (events.get(index).version() < events.get(index - 1).version()) {
                 findings.addViolation(
@@ -36,18 +45,23 @@ final class FeedChecker {
                         evidence);
             }
         }
-        Set<FeedEvent> missingEvents = replayHistory()
+        Map<FeedEvent, Long> missingCounts = Stream.concat(
+                        replayHistory()
+                                .filter(event -> !(event instanceof FeedEvent.Flagged))
+                                .distinct(),
+                        replayHistory().filter(FeedEvent.Flagged.class::isInstance))
                 .filter(event -> event.version() > afterVersion)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+                .collect(Collectors.groupingBy(
+                        event -> omitUnreadIds(event, oldestVersion), LinkedHashMap::new, Collectors.counting()));
         for (FeedEvent event : events) {
             findings.addCount("events of the feed", 1);
-            if (!missingEvents.remove(event)) {
+            if (missingCounts.merge(omitUnreadIds(event, oldestVersion), -1L, Long::sum) < 0) {
                 findings.addViolation(
                         Rule.EXACTNESS, "the feed has the repeated or unexpected event " + event, evidence);
             }
         }
-        missingEvents.stream()
-                .filter(event -> event.version() <= resolvedVersion)
+        missingCounts.keySet().stream()
+                .filter(event -> event.version() <= resolvedVersion && missingCounts.getOrDefault(event, 0L) > 0)
                 .forEach(event -> findings.addViolation(
                         Rule.EXACTNESS,
                         "the feed lacks %s, but has resolvedVersion=%d".formatted(event, resolvedVersion),

@@ -112,6 +112,12 @@ public final class Oracle {
      * of every component.
      */
     public void checkFeed(long afterVersion, long resolvedVersion, List<FeedEvent> events, Object evidence) {
-        feedChecker.checkFeed(afterVersion, resolvedVersion, events, evidence);
+        checkFeed(afterVersion, resolvedVersion, 0, events, evidence);
+    }
+
+    /** Like the other overload, after a retention with oldestVersion. */
+    public void checkFeed(
+            long afterVersion, long resolvedVersion, long oldestVersion, List<FeedEvent> events, Object evidence) {
+        feedChecker.checkFeed(afterVersion, resolvedVersion, oldestVersion, events, evidence);
     }
 }

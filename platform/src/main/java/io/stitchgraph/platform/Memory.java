@@ -21,6 +21,9 @@ public interface Memory {
     /** Like {@link #discard}, for a segment from {@link #allocatePageable}. */
     default void discardPageable(MemorySegment segment) {}
 
+    /** Starts to release the segments that have become unreachable, which otherwise waits for a lack of memory. */
+    default void releaseUnreachable() {}
+
     /** Returns the maximum size of the Java heap. */
     long getMaxHeapBytes();
 

@@ -41,6 +41,7 @@ import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.RecoveryEpochsMessage.Announcement;
+import io.stitchgraph.protocol.message.RetentionMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
@@ -317,6 +318,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         rootLink.registerHandlers(messageRouter);
         messageRouter.addHandler(CallRequest.class, this::handleCall);
         messageRouter.addHandler(Message.Replication.class, this::handleReplication);
+        messageRouter.addHandler(RetentionMessage.Poll.class, new RetentionAgent(context, replicas)::handlePoll);
         messageRouter.addHandler(JobMessage.class, jobHost::handleMessage);
         messageRouter.addHandler(MonitorMessage.class, monitor::handleMessage);
         messageRouter.addHandler(

@@ -56,6 +56,14 @@ final class ChunkedExport {
         return call;
     }
 
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    boolean hasFailed() {
+        return lastCall.isDone() && !lastCall.isSuccessful();
+    }
+
     ExportAnswer getAnswer() {
         return new ExportAnswer("export on serverId=" + serverId, version, shardId, edges, bans, isComplete);
     }

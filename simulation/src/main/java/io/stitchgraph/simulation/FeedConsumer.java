@@ -6,6 +6,7 @@ import io.stitchgraph.core.delta.ChangeEvent;
 import io.stitchgraph.oracle.FeedEvent;
 import io.stitchgraph.protocol.api.ChangePage;
 import io.stitchgraph.protocol.api.ChangeQuery;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
 import java.time.Duration;
@@ -24,8 +25,8 @@ final class FeedConsumer {
     private final GraphCluster cluster;
     private final RecordingClient client;
     private final SplittableRandom random;
-    private final long afterVersion;
-    private final List<FeedEvent> events = new ArrayList<>();
+    private long afterVersion;
+    private List<FeedEvent> events = new ArrayList<>();
     private @Nullable Call<ChangePage> lastCall;
     private @Nullable String cursor;
     private long resolvedVersion;
@@ -38,9 +39,31 @@ final class FeedConsumer {
         this.random = random;
         this.afterVersion = afterVersion;
         resolvedVersion = afterVersion;
-        client.addAnswer(() -> new History.FeedAnswer(
-                "the feed after version=" + afterVersion, afterVersion, resolvedVersion, events));
+        client.addAnswer(() -> createAnswer(this.afterVersion, resolvedVersion, events));
         pollFeed();
+    }
+
+    private History.FeedAnswer createAnswer(long startVersion, long lastVersion, List<FeedEvent> readEvents) {
+        return new History.FeedAnswer(
+                "the feed after version=" + startVersion,
+                startVersion,
+                lastVersion,
+                client.getVersions().getRequestedOldestVersion(),
+                readEvents);
+    }
+
+    /** Records the events so far, and continues after the oldest version. */
+    private void skipExpiredVersions(Call<ChangePage> call) {
+        long oldestVersion = client.getVersions().getRequestedOldestVersion();
+        checkThat(resolvedVersion < oldestVersion, "%s has expired at resolvedVersion=%d", call, resolvedVersion);
+        long startVersion = afterVersion;
+        long lastVersion = resolvedVersion;
+        List<FeedEvent> readEvents = events;
+        client.addAnswer(() -> createAnswer(startVersion, lastVersion, readEvents));
+        afterVersion = oldestVersion;
+        resolvedVersion = oldestVersion;
+        events = new ArrayList<>();
+        cursor = null;
     }
 
     /** Runs the cluster until this consumer has every version that an answer has named, and returns its events. */
@@ -75,6 +98,11 @@ final class FeedConsumer {
                 TIMEOUT_MILLIS,
                 (service, callback) -> service.readChanges(query, TIMEOUT_MILLIS, callback));
         lastCall = call;
+        call.addCompletionHandler(_ -> {
+            if (call.getErrorCode() == ErrorCode.VERSION_EXPIRED) {
+                skipExpiredVersions(call);
+            }
+        });
         call.addSuccessHandler(page -> {
             client.checkRead(call, ReadMode.FRESH, new ReadStamp(page.latestVersion(), 0), List.of());
             checkThat(page.events().size() <= query.limit(), "%s exceeds limit=%d", call, query.limit());

@@ -128,6 +128,11 @@ final class FinalAudit {
                 .orElseThrow();
     }
 
+    /** A {@link Retainer} has exported the version before each removal up to this one. */
+    private long getOldestVersion() {
+        return client.getVersions().getRequestedOldestVersion();
+    }
+
     private ExportAnswer readExport() {
         return readExport(ReadMode.FRESH);
     }
@@ -147,7 +152,9 @@ final class FinalAudit {
         for (long version : new TreeSet<>(client.createHistory().removals().stream()
                 .map(Removal::getVersion)
                 .toList())) {
-            readVersions(readExport(new ReadMode.Pinned(version - 1)), startVersion, List.of(version - 1, version));
+            if (version > getOldestVersion()) {
+                readVersions(readExport(new ReadMode.Pinned(version - 1)), startVersion, List.of(version - 1, version));
+            }
             startVersion = version;
         }
         ExportAnswer export = readExport();
@@ -167,7 +174,11 @@ final class FinalAudit {
                         .add(ban.key()));
         Set<String> allKeys = new LinkedHashSet<>();
         keysByVersion.values().forEach(allKeys::addAll);
-        keysByVersion.keySet().removeIf(version -> version <= startVersion);
+        keysByVersion.keySet().removeIf(version -> version <= startVersion || version < getOldestVersion());
+        if (getOldestVersion() > 0) {
+            // The version that created or isolated a node may be deleted.
+            keysByVersion.put(Math.max(startVersion, getOldestVersion()), allKeys);
+        }
         fullVersions.forEach(version -> keysByVersion.put(version, allKeys));
 
         List<Integer> serverIds = cluster.getServerIds();
@@ -184,7 +195,9 @@ final class FinalAudit {
 
     /** A gap must leave every version readable that an answer has named, whether or not it changed the graph. */
     private void readVersionsBeforeGaps() {
-        for (long version : client.getVersions().listVersionsBeforeGaps()) {
+        for (long version : client.getVersions().listVersionsBeforeGaps().stream()
+                .filter(kept -> kept >= getOldestVersion())
+                .toList()) {
             for (int serverId : cluster.getServerIds()) {
                 client.retryCall(() -> client.readComponents(
                         serverId, List.of("server:" + serverId), new ReadMode.Pinned(version), TIMEOUT_MILLIS));

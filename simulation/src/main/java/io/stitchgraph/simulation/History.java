@@ -81,7 +81,8 @@ record History(
     record SearchAnswer(String origin, long version, BiConsumer<PathChecker, String> check) implements Answer {}
 
     /** The events that one consumer has read after afterVersion, which are complete up to version. */
-    record FeedAnswer(String origin, long afterVersion, long version, List<FeedEvent> events) implements Answer {}
+    record FeedAnswer(String origin, long afterVersion, long version, long oldestVersion, List<FeedEvent> events)
+            implements Answer {}
 
     record DryRunAnswer(String origin, long version, Removal.Selector selector, long edgeCount) implements Answer {}
 

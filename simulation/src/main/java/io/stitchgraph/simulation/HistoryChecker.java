@@ -69,7 +69,8 @@ final class HistoryChecker {
         oracle.finishAnswerChecks();
         for (Answer answer : answers) {
             if (answer instanceof History.FeedAnswer feed) {
-                oracle.checkFeed(feed.afterVersion(), feed.version(), feed.events(), feed.origin());
+                oracle.checkFeed(
+                        feed.afterVersion(), feed.version(), feed.oldestVersion(), feed.events(), feed.origin());
             }
         }
     }

@@ -98,7 +98,8 @@ final class OperationWorkload {
         for (BulkLoader loader : loaders) {
             OperationRecord record = loader.findStatus().orElseThrow().record();
             countEnd(record, loader.isCancelled());
-            if (record.state() == OperationRecord.State.DONE) {
+            if (record.state() == OperationRecord.State.DONE
+                    && loader.getVersion() > client.getVersions().getRequestedOldestVersion()) {
                 readBeforeLoad(inputs.get(loaders.indexOf(loader)), loader.getVersion());
             }
         }
@@ -193,7 +194,7 @@ final class OperationWorkload {
         caller.<OperationStatus>retryCall(
                 "startAudit " + mode,
                 (service, callback) -> service.startAudit(requestId, mode, OperationCaller.TIMEOUT_MILLIS, callback),
-                () -> false,
+                () -> isExpired(mode) && runningAuditIds.remove(requestId),
                 started -> caller.pollOperation(started.record().formatPublicId(), status -> {
                     if (status.record().isEnded()) {
                         runningAuditIds.remove(requestId);
@@ -202,7 +203,16 @@ final class OperationWorkload {
                 }));
     }
 
+    private boolean isExpired(ReadMode mode) {
+        return mode instanceof ReadMode.Pinned(long version)
+                && version < client.getVersions().getRequestedOldestVersion();
+    }
+
     private void checkAudit(OperationRecord record) {
+        if (record.error().contains("retention")
+                && isExpired(new ReadMode.Pinned(record.definition().version()))) {
+            return;
+        }
         countEnd(record, false);
         OperationResult result = record.result();
         if (result == null) {

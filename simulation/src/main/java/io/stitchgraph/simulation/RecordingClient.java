@@ -234,9 +234,16 @@ final class RecordingClient {
             ReadMode mode,
             long timeoutMillis,
             BiConsumer<GraphService, Callback<T>> request) {
-        return mode instanceof ReadMode.Pinned(long version) && !versions.isReadable(version)
+        Call<T> call = mode instanceof ReadMode.Pinned(long version) && !versions.isReadable(version)
                 ? sendUncheckedCall(name + " " + mode, serverId, timeoutMillis, request)
                 : sendCall(name + " " + mode, serverId, timeoutMillis, request);
+        return call.addCompletionHandler(_ -> checkThat(
+                call.getErrorCode() != ErrorCode.VERSION_EXPIRED
+                        || (mode instanceof ReadMode.Pinned(long version)
+                                && version < versions.getRequestedOldestVersion()),
+                "%s reads no deleted version but got %s",
+                call,
+                call.describeFailure()));
     }
 
     /** Checks the version of a read that has just succeeded, and that the groups which it needs had a majority. */
@@ -258,7 +265,7 @@ final class RecordingClient {
         recorders.add(history -> history.loads().add(load.get()));
     }
 
-    /** Adds a removal or an unblock that is done. */
+    /** Adds a removal or an unblock that is done, or an export of a version that retention deletes. */
     void addOperation(Consumer<History> recorder) {
         operationRecorders.add(recorder);
     }
@@ -267,6 +274,7 @@ final class RecordingClient {
     RecordingClient createSuccessor() {
         var successor = new RecordingClient(cluster);
         successor.operationRecorders.addAll(operationRecorders);
+        successor.versions.recordRetentionRequest(versions.getRequestedOldestVersion());
         return successor;
     }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -42,6 +43,7 @@ final class RemovalWorkload {
     private final boolean mayLackCapacity;
     private final List<Remover> removers = new ArrayList<>();
     private final Map<String, Long> counters = new TreeMap<>();
+    private long minLoadVersion;
     private int pendingUnblockCount;
     private boolean isStopped;
     private boolean hasShortPeriods;
@@ -102,6 +104,13 @@ final class RemovalWorkload {
         isStopped = true;
     }
 
+    /** Undoes no further load before oldestVersion. Returns whether every removal so far has ended. */
+    BooleanSupplier prepareRetention(long oldestVersion) {
+        minLoadVersion = Math.max(minLoadVersion, oldestVersion);
+        List<Remover> earlierRemovers = List.copyOf(removers);
+        return () -> earlierRemovers.stream().allMatch(Remover::isEnded);
+    }
+
     boolean hasStarted() {
         return !removers.isEmpty();
     }
@@ -129,7 +138,9 @@ final class RemovalWorkload {
             return Selection.selectLastSeenBefore(cluster.getScheduler().getNanoTime()
                     - Draws.drawMillis(random, 1, 5_000).toNanos());
         }
-        List<BulkLoader> loads = operations.listDoneLoads();
+        List<BulkLoader> loads = operations.listDoneLoads().stream()
+                .filter(loader -> loader.getVersion() >= minLoadVersion)
+                .toList();
         if (!loads.isEmpty() && drawChance(random, 0.25)) {
             return Selection.selectLoad(drawElement(random, loads));
         }

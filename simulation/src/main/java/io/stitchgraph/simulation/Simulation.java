@@ -24,6 +24,7 @@ final class Simulation {
     private static final double OPERATIONS_PROBABILITY = 0.5;
     private static final double REMOVALS_PROBABILITY = 0.6;
     private static final double FEED_PROBABILITY = 0.5;
+    private static final double RETENTION_PROBABILITY = 0.4;
     private static final double TARGETED_FAULTS_PROBABILITY = 0.5;
     private static final double LEGACY_RUNS_PROBABILITY = 0.25;
 
@@ -35,6 +36,7 @@ final class Simulation {
     private final SplittableRandom targetRandom;
     private final SplittableRandom removalRandom;
     private final SplittableRandom feedRandom;
+    private final SplittableRandom retentionRandom;
 
     /** Whether the seed may have operations, {@link TargetedFaults} and {@link LegacyRuns}. */
     private final boolean hasExtensions;
@@ -69,6 +71,7 @@ final class Simulation {
         targetRandom = new SplittableRandom(~seed).split();
         removalRandom = new SplittableRandom(seed).split().split();
         feedRandom = new SplittableRandom(~seed).split().split();
+        retentionRandom = new SplittableRandom(~seed).split().split().split();
         hasOperations = hasExtensions && Draws.drawChance(operationRandom, OPERATIONS_PROBABILITY);
         random = new SplittableRandom(seed);
         config = SimulationConfig.drawConfig(random.split(), possibleFaults);
@@ -141,12 +144,17 @@ final class Simulation {
         if (hasExtensions) {
             times.startCalls();
         }
+        var retentions = new RetentionWorkload(cluster, client, removals, retentionRandom);
+        if (hasExtensions && Draws.drawChance(retentionRandom, RETENTION_PROBABILITY)) {
+            retentions.startRetentions();
+        }
         cluster.getScheduler().runFor(config.duration());
 
         faults.stopFaults();
         operations.stopOperations();
         removals.stopRemovals();
         times.stopCalls();
+        retentions.stopRetentions();
         // The cluster must recover under load, and also without any write to prompt it.
         cluster.getScheduler().schedule(Draws.drawMillis(random, 1, 3_000).toNanos(), workload::stopCalls);
         cluster.waitUntil("every placement change is finished", RECOVERY_TIMEOUT, faults::isPlacementSettled);
@@ -156,6 +164,7 @@ final class Simulation {
         workload.stopCalls();
         operations.finishOperations();
         removals.finishRemovals();
+        long retentionCount = retentions.finishRetentions();
         cluster.waitUntil(
                 () -> "these files are deleted: " + LeftoverFiles.listPaths(cluster),
                 RECOVERY_TIMEOUT,
@@ -171,6 +180,7 @@ final class Simulation {
         counters.putAll(operations.getCounters());
         counters.putAll(removals.getCounters());
         counters.put("feed_events", feedEventCount);
+        counters.put("retentions_done", retentionCount);
         if (hasExtensions) {
             counters.put(
                     "increment_removals",

@@ -19,6 +19,24 @@ final class VersionTracker {
     /** From the first to the last observed version of each range that no gap interrupts. */
     private final NavigableMap<Long, Long> readableRanges = new TreeMap<>(Map.of(0L, 0L));
 
+    /** The oldest version of the retentions that a client has seen done, by that time. */
+    private final NavigableMap<Long, Long> expiredVersions = new TreeMap<>();
+
+    private long requestedOldestVersion;
+
+    /** Returns the highest oldest version that any retention may have set. */
+    long getRequestedOldestVersion() {
+        return requestedOldestVersion;
+    }
+
+    void recordRetentionRequest(long oldestVersion) {
+        requestedOldestVersion = Math.max(requestedOldestVersion, oldestVersion);
+    }
+
+    void recordRetentionEnd(long timeNanos, long oldestVersion) {
+        recordVersion(expiredVersions, timeNanos, oldestVersion);
+    }
+
     /** Returns false if version may be above the newest or inside a gap. */
     boolean isReadable(long version) {
         return version <= readableRanges.floorEntry(version).getValue();
@@ -72,6 +90,11 @@ final class VersionTracker {
     }
 
     void recordRead(String origin, long startNanos, long endNanos, ReadMode mode, ReadStamp stamp) {
+        checkThat(
+                stamp.version() >= getVersionBefore(expiredVersions, startNanos),
+                "%s has %s, which a retention had deleted before it began",
+                origin,
+                stamp);
         long lagMillis = stamp.lagMillis();
         switch (mode) {
             case ReadMode.Fresh _ -> {

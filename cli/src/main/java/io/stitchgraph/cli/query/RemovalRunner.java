@@ -1,7 +1,6 @@
 package io.stitchgraph.cli.query;
 
 import static io.stitchgraph.platform.TerminalText.formatCount;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.OperationStatus;
@@ -12,17 +11,13 @@ import io.stitchgraph.importer.file.InputFiles;
 import io.stitchgraph.importer.read.InputReader;
 import io.stitchgraph.importer.record.RecordSink;
 import io.stitchgraph.importer.write.ProgressPrinter;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Mixin;
@@ -119,7 +114,7 @@ final class RemovalRunner {
                     return;
                 }
                 output.printNote(describeResult("would remove", previews));
-                requireConfirmation();
+                Confirmation.requireYes(command, "Remove?", "nothing was removed");
             }
             printResult("removed", runOperations(client, removals, true));
         }
@@ -128,19 +123,6 @@ final class RemovalRunner {
     void printNoteIfRemoved(String note) {
         if (!isDryRun) {
             output.printNote(note);
-        }
-    }
-
-    private void requireConfirmation() throws IOException {
-        command.commandLine().getErr().append("Remove? [y/N] ").flush();
-        String answer = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
-        if (answer == null) {
-            output.printNote("");
-            throw new IOException(
-                    "nothing was removed, because standard input gave no answer; pass --yes to remove without a question");
-        }
-        if (!Set.of("y", "yes").contains(answer.strip().toLowerCase(Locale.ROOT))) {
-            throw new IOException("nothing was removed");
         }
     }
 

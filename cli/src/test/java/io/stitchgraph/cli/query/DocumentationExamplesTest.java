@@ -74,7 +74,8 @@ class DocumentationExamplesTest {
                 "docs/import.md",
                 "docs/backup.md",
                 "docs/removal.md",
-                "docs/streaming.md")) {
+                "docs/streaming.md",
+                "docs/retention.md")) {
             if (Files.exists(ROOT.resolve(page))) {
                 examples.addAll(extractExamples(page));
             }

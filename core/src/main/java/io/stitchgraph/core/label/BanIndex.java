@@ -59,6 +59,48 @@ final class BanIndex {
 
     /** Flips the state of a node, whose label at version is label. */
     void changeBan(byte[] key, int offset, int length, long hash, long label, boolean banned, long version) {
+        addChange(flipState(key, offset, length, hash, label, banned, version), version);
+    }
+
+    /** While this is true, changes may come in any order of their versions. */
+    void setRestoring(boolean isRestoring) {
+        records.getArena().setUnorderedVersions(isRestoring);
+        history.setUnorderedVersions(isRestoring);
+    }
+
+    /** Gives a node of a base the result of {@link #listChangeVersions}, without listing those changes. */
+    void restoreHistory(byte[] key, long label, List<Long> versions) {
+        for (int index = 0; index < versions.size(); index++) {
+            flipState(key, 0, key.length, partitioner.hashKey(key), label, index % 2 == 0, versions.get(index));
+        }
+    }
+
+    /** Lists the next change of a base, and applies it unless {@link #restoreHistory} has. */
+    void restoreChange(byte[] key, long label, boolean banned, long version) {
+        long hash = partitioner.hashKey(key);
+        long node = forest.findNode(key, 0, key.length, hash, version);
+        boolean isApplied = node != NULL && history.getVersion(records.getAttachment(node)) >= version;
+        addChange(isApplied ? node : flipState(key, 0, key.length, hash, label, banned, version), version);
+    }
+
+    /** Returns the versions of a node's changes up to version, oldest first. The first is a ban, and they alternate. */
+    List<Long> listChangeVersions(byte[] key, long version) {
+        List<Long> versions = new ArrayList<>();
+        long node = forest.findNode(key, 0, key.length, partitioner.hashKey(key), version);
+        for (long entry = findChange(records.getAttachment(node), version);
+                entry != NULL;
+                entry = findChange(entry, versions.getLast() - 1)) {
+            versions.add(history.getVersion(entry));
+        }
+        return versions.reversed();
+    }
+
+    LabelForest getForest() {
+        return forest;
+    }
+
+    /** Returns the node's record. */
+    private long flipState(byte[] key, int offset, int length, long hash, long label, boolean banned, long version) {
         long node = forest.findNode(key, offset, length, hash, version);
         if (banned == (node != NULL && isBanned(node, version))) {
             throw new IllegalStateException(
@@ -79,8 +121,12 @@ final class BanIndex {
             interval = (int) history.getSize(newest);
             intervals.endInterval(interval, version);
         }
-        long entry = history.appendEntry(newest, version, interval, banned ? 1 : 0);
-        records.setAttachment(node, entry);
+        records.setAttachment(node, history.appendEntry(newest, version, interval, banned ? 1 : 0));
+        return node;
+    }
+
+    private void addChange(long node, long version) {
+        long entry = history.findEntry(records.getAttachment(node), version);
         changes.ensureCapacity(Math.incrementExact(changeCount));
         MemorySegment page = changes.prepareWrite(changeCount, changes.getOffset(changeCount), 2 * UINT40_BYTES);
         Segments.setUint40(page, changes.getOffset(changeCount), node);
@@ -140,16 +186,21 @@ final class BanIndex {
     }
 
     /** A position is the next interval. */
-    Slice<byte[]> listBannedMembers(long label, long version, byte[] position, int limit) {
+    Slice<byte[]> listBannedMembers(long label, long version, long baseVersion, byte[] start, int limit) {
+        Position position = Position.decode(start, baseVersion);
         long group = forest.findGroup(label);
         int interval;
-        if (position.length > 0) {
-            long decoded = Positions.decodePosition(position) - FIRST_INTERVAL_POSITION;
+        if (position.baseVersion() == baseVersion || position.hasLastItem()) {
+            boolean isExact = position.baseVersion() == baseVersion;
+            long decoded = isExact
+                    ? position.value() - FIRST_INTERVAL_POSITION
+                    : history.getSize(
+                            history.findEntry(records.getAttachment(position.findLastNode(forest, version)), version));
             if (!isListed(decoded, group, version)) {
                 throw new CorruptDataException("interval=%d is not a banned member of label=%d at version=%d"
                         .formatted(decoded, label, version));
             }
-            interval = (int) decoded;
+            interval = isExact ? (int) decoded : intervals.findNext((int) decoded, version);
         } else {
             interval = findFirstInterval(group);
             if (interval != BanIntervals.NONE && !intervals.endsAfter(interval, version)) {
@@ -159,7 +210,10 @@ final class BanIndex {
         List<byte[]> keys = new ArrayList<>();
         for (; isListed(interval, group, version); interval = intervals.findNext(interval, version)) {
             if (keys.size() == limit) {
-                return new Slice<>(keys, Positions.encodePosition(FIRST_INTERVAL_POSITION + interval));
+                return new Slice<>(
+                        keys,
+                        position.withLastKey(partitioner.hashKey(keys.getLast()))
+                                .encodeAt(FIRST_INTERVAL_POSITION + interval, baseVersion));
             }
             keys.add(records.copyKey(intervals.getNode(interval)));
         }
@@ -167,9 +221,13 @@ final class BanIndex {
     }
 
     /** A position is the index of the next change. The changes of removed nodes count toward limit, but are omitted. */
-    Slice<BanChange> listChanges(long afterVersion, long version, byte[] position, int limit) {
-        long start = position.length == 0 ? countChanges(afterVersion) : Positions.decodePosition(position);
-        if (position.length > 0 && !containsChange(start, version)) {
+    Slice<BanChange> listChanges(long afterVersion, long version, long baseVersion, byte[] encodedPosition, int limit) {
+        Position position = Position.decode(encodedPosition, baseVersion);
+        boolean isExact = position.baseVersion() == baseVersion;
+        long start = isExact
+                ? position.value()
+                : position.hasLastItem() ? findChangeAfter(position) : countChanges(afterVersion);
+        if (isExact && !containsChange(start, version)) {
             throw new CorruptDataException("position=%d is not a ban change of version=%d".formatted(start, version));
         }
         List<BanChange> items = new ArrayList<>();
@@ -182,7 +240,24 @@ final class BanIndex {
                         records.copyKey(node), history.getBannedCount(entry) != 0, history.getVersion(entry)));
             }
         }
-        return new Slice<>(items, containsChange(index, version) ? Positions.encodePosition(index) : null);
+        if (!items.isEmpty()) {
+            position = position.withLastItem(
+                    partitioner.hashKey(items.getLast().node()), items.getLast().version());
+        }
+        return new Slice<>(items, containsChange(index, version) ? position.encodeAt(index, baseVersion) : null);
+    }
+
+    /** Returns the index of the change that follows the last item of position. */
+    private int findChangeAfter(Position position) {
+        for (int index = countChanges(position.lastVersion() - 1);
+                containsChange(index, position.lastVersion());
+                index++) {
+            if (forest.getChains().hashKey(Segments.getUint40(changes.getPage(index), changes.getOffset(index)))
+                    == position.lastHash()) {
+                return index + 1;
+            }
+        }
+        throw new CorruptDataException("the position follows no ban change of version=" + position.lastVersion());
     }
 
     /** Returns the number of changes up to version. */

@@ -22,9 +22,10 @@ import java.lang.foreign.MemorySegment;
  * compact   label, only in a group record
  * 40 bits   attachment, only if the forest has attachments
  * 40 bits   predecessor, only with the SUCCESSOR flag
+ * long      the node's first version, only if a base has dropped its predecessors
  * </pre>
  *
- * <p>A tombstone has the pointer NULL. SHADOWED means that another record may hold the key's state.
+ * <p>A tombstone has the pointer NULL. SHADOWED means that another record may hold the key's state, and in a record without a key that it is no link.
  */
 final class ForestRecords {
     static final long ADDRESS_MASK = (1L << PagedArena.ADDRESS_BITS) - 1;
@@ -38,6 +39,9 @@ final class ForestRecords {
     private static final int FLAGS_OFFSET = KEY_OFFSET - 1;
     private static final int SHADOWED_FLAG = 0x80;
     private static final int SUCCESSOR_FLAG = 0x40;
+
+    /** The value of the predecessor field that the first version follows. It is above every address. */
+    private static final long HAS_FIRST_VERSION = 1L << PagedArena.ADDRESS_BITS;
 
     private final PagedArena arena;
     private final boolean hasAttachments;
@@ -59,7 +63,8 @@ final class ForestRecords {
             byte[] key, int keyOffset, int keyLength, long version, long group, long label, boolean isSuccessor) {
         int predecessorBytes = isSuccessor ? Segments.UINT40_BYTES : 0;
         boolean isGroup = group == NULL && label != Labels.NONE;
-        long record = arena.reserveRecord(KEY_OFFSET + keyLength + 3 * Long.BYTES + predecessorBytes, version);
+        long record = arena.reserveRecord(
+                KEY_OFFSET + keyLength + 3 * Long.BYTES + predecessorBytes + (isSuccessor ? Long.BYTES : 0), version);
         MemorySegment page = arena.getPage(record);
         long offset = PagedArena.getOffset(record);
         Segments.setUint40(page, offset, isGroup ? record | GROUP : group);
@@ -94,6 +99,20 @@ final class ForestRecords {
         MemorySegment page = arena.prepareWrite(record + NEXT_OFFSET, Segments.UINT40_BYTES);
         long offset = PagedArena.getOffset(record) + NEXT_OFFSET;
         page.set(LONG, offset, page.get(LONG, offset) | next);
+    }
+
+    boolean isGroup(long record) {
+        return (getHeader(record) & GROUP) != 0;
+    }
+
+    /** The next record of a link is the group record of the absorbed label. */
+    boolean isLink(long record) {
+        return getKeyLength(record) == 0 && !isShadowed(record);
+    }
+
+    /** Records that a record without a key is no link. */
+    void markEmpty(long record) {
+        markShadowed(record);
     }
 
     boolean isMarked(long record) {
@@ -166,11 +185,37 @@ final class ForestRecords {
     /** Returns the record that was appended after record, or NULL. */
     long getFollowingRecord(long record) {
         return arena.getFollowingRecord(
-                record, getPredecessorOffset(record) + (isSuccessor(record) ? Segments.UINT40_BYTES : 0));
+                record,
+                getPredecessorOffset(record)
+                        + (isSuccessor(record) ? Segments.UINT40_BYTES : 0)
+                        + (hasFirstVersion(record) ? Long.BYTES : 0));
     }
 
     /** Returns the previous record of the same key, or NULL. */
     long getPredecessor(long record) {
+        return getPredecessorField(record) & ADDRESS_MASK;
+    }
+
+    /** Extends the successor that has just been appended, and that has no predecessor. */
+    void appendFirstVersion(long record, long firstVersion) {
+        long offset = getPredecessorOffset(record);
+        Segments.setUint40(arena.getPage(record), offset, HAS_FIRST_VERSION);
+        arena.getPage(record).set(LONG, offset + Segments.UINT40_BYTES, firstVersion);
+        arena.commitRecord(offset + Segments.UINT40_BYTES + Long.BYTES);
+    }
+
+    /** Returns the value of {@link #appendFirstVersion}, or else the record's version. */
+    long getFirstVersion(long record) {
+        return hasFirstVersion(record)
+                ? arena.getPage(record).get(LONG, getPredecessorOffset(record) + Segments.UINT40_BYTES)
+                : getVersion(record);
+    }
+
+    private boolean hasFirstVersion(long record) {
+        return getPredecessorField(record) == HAS_FIRST_VERSION;
+    }
+
+    private long getPredecessorField(long record) {
         return isSuccessor(record) ? Segments.getUint40(arena.getPage(record), getPredecessorOffset(record)) : NULL;
     }
 

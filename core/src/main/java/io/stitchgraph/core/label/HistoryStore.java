@@ -81,6 +81,10 @@ final class HistoryStore {
         return entry;
     }
 
+    void setUnorderedVersions(boolean isUnordered) {
+        arena.setUnorderedVersions(isUnordered);
+    }
+
     void activateHiddenEntries(long version) {
         arena.activateHiddenPages(version);
     }

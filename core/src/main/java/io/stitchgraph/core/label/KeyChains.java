@@ -54,6 +54,15 @@ final class KeyChains {
         return findNewest(keyBuffer, 0, length, partitioner.hashKey(keyBuffer, 0, length));
     }
 
+    /** Like {@link #findNewest}, for the key with hash. */
+    long findNewestByHash(long hash) {
+        long record = newestRecords.findFirstCandidate(hash);
+        while (record != NULL && hashKey(record) != hash) {
+            record = newestRecords.findNextCandidate();
+        }
+        return record;
+    }
+
     /** Starts the chain of a key with record. oldNewest must be the result of the last {@link #findNewest}. */
     void setNewest(long hash, long oldNewest, long record) {
         if (oldNewest == NULL) {
@@ -102,7 +111,7 @@ final class KeyChains {
         return false;
     }
 
-    private long hashKey(long record) {
+    long hashKey(long record) {
         return partitioner.hashKey(keyBuffer, 0, records.readKey(record, keyBuffer));
     }
 }

@@ -64,6 +64,13 @@ final class LabelForest {
     private final PagedArray homeGroups;
 
     private int homeGroupCount;
+
+    /** The home labels up to this sequence number are sparse since the base, and so are in groupsByLabel. */
+    private int baseSequence;
+
+    /** Whether labels that were reserved before the base may precede the next one. */
+    private boolean maySkipLabels;
+
     private long nodeCount;
     private long newestVersion;
     private long newestVisibleVersion;
@@ -106,29 +113,38 @@ final class LabelForest {
         return isPresent(record) ? record : NULL;
     }
 
+    /** Like {@link #findNode}, for the key with hash. */
+    long findNodeByHash(long hash, long version) {
+        return selectNode(chains.findNewestByHash(hash), version);
+    }
+
     /** Returns the last version up to version that has removed the node whose newest record is newest, or 0. */
     long findLastRemoval(long newest, long version) {
+        long tombstone = findLastTombstone(newest, version);
+        return tombstone == NULL ? 0 : records.getVersion(tombstone);
+    }
+
+    /** Returns the record of {@link #findLastRemoval}, or NULL. */
+    long findLastTombstone(long newest, long version) {
         for (long record = newest; record != NULL; record = records.getPredecessor(record)) {
             long recordVersion = records.getVersion(record);
             if (records.isTombstone(record)
                     && recordVersion <= version
                     && selectNode(newest, recordVersion) == NULL
                     && selectNode(newest, recordVersion - 1) != NULL) {
-                return recordVersion;
+                return record;
             }
         }
-        return 0;
+        return NULL;
     }
 
     /** Returns the version since which the node of a record has existed without interruption. */
     long findFirstVersion(long node) {
-        long firstVersion = records.getVersion(node);
-        long previous = selectNode(node, firstVersion - 1);
-        while (previous != NULL) {
-            firstVersion = records.getVersion(previous);
-            previous = selectNode(previous, firstVersion - 1);
+        long first = node;
+        for (long previous = node; previous != NULL; previous = selectNode(first, records.getVersion(first) - 1)) {
+            first = previous;
         }
-        return firstVersion;
+        return records.getFirstVersion(first);
     }
 
     /** Returns whether a record that exists at version is that of its node at version. */
@@ -140,7 +156,7 @@ final class LabelForest {
 
     /** Returns the group record of label, of any version, or NULL. */
     long findGroup(long label) {
-        if (Labels.getHomeShard(label) == homeShard) {
+        if (isInHomeArray(label)) {
             return findHomeGroup(label);
         }
         long group = groupsByLabel.findFirstCandidate(hashLabel(label));
@@ -256,17 +272,57 @@ final class LabelForest {
 
     /** Lets the next labelCount labels of the home shard get their first members in any order, or never. */
     void reserveHomeLabels(int firstSequence, int labelCount) {
+        skipLabelsBefore(firstSequence);
         if (firstSequence != homeGroupCount + 1L) {
             throw new IllegalStateException(
                     "firstSequence=%d does not follow sequence=%d".formatted(firstSequence, homeGroupCount));
         }
         homeGroupCount += labelCount;
-        homeGroups.addHole(homeGroupCount);
+        homeGroups.addHole(homeGroupCount - baseSequence);
+    }
+
+    /** Precedes the records of a base, or follows the image of an index that has one. */
+    void setBaseSequence(int sequence) {
+        baseSequence = sequence;
+        homeGroupCount = Math.max(homeGroupCount, sequence);
+        maySkipLabels = homeGroupCount == sequence;
+    }
+
+    /** Adds an absent key of a base, which got label at version and has existed since firstVersion. */
+    void addBaseNode(byte[] key, long hash, long label, long version, long firstVersion) {
+        long node = appendMember(key, 0, key.length, label, version, NULL, firstVersion != version);
+        if (firstVersion != version) {
+            records.appendFirstVersion(node, firstVersion);
+        }
+        nodesByKey.insertEntry(hash, node);
+        nodeCount++;
+    }
+
+    /** Starts the list of a base's label with a record that adds nothing. */
+    void addEmptyGroup(long label, long version) {
+        records.markEmpty(appendMember(NO_KEY, 0, 0, label, version, NULL, /* isSuccessor= */ false));
+    }
+
+    private void skipLabelsBefore(long sequence) {
+        if (maySkipLabels && sequence > homeGroupCount) {
+            maySkipLabels = false;
+            homeGroupCount = (int) sequence - 1;
+            homeGroups.addHole(homeGroupCount - baseSequence);
+        }
+    }
+
+    private boolean isInHomeArray(long label) {
+        return Labels.getHomeShard(label) == homeShard && Labels.getSequence(label) > baseSequence;
+    }
+
+    private int getHomeIndex(long label) {
+        return Labels.getHomeIndex(label) - baseSequence;
     }
 
     /** Forgets the groups of reserved labels. */
     void clearHomeLabels(int firstSequence, int labelCount) {
-        homeGroups.clearElements(firstSequence - 1, firstSequence - 1 + labelCount);
+        int start = firstSequence - 1 - baseSequence;
+        homeGroups.clearElements(start, start + labelCount);
     }
 
     void activateHiddenRecords(long version) {
@@ -362,10 +418,10 @@ final class LabelForest {
         int hashCount = 0;
         for (int index = 0; index < count; index++) {
             long label = labels[index];
-            if (Labels.getHomeShard(label) != homeShard) {
+            if (!isInHomeArray(label)) {
                 hashScratch[hashCount++] = hashLabel(label);
             } else if (hasHomeGroup(label)) {
-                prefetcher.addElement(homeGroups, Labels.getHomeIndex(label));
+                prefetcher.addElement(homeGroups, getHomeIndex(label));
             }
         }
         groupsByLabel.prefetchBuckets(hashScratch, hashCount, scratch);
@@ -375,9 +431,8 @@ final class LabelForest {
     void prefetchGroupRecords(long[] labels, int count, long[] groups) {
         for (int index = 0; index < count; index++) {
             long label = labels[index];
-            groups[index] = Labels.getHomeShard(label) == homeShard
-                    ? findHomeGroup(label)
-                    : groupsByLabel.findFirstCandidate(hashLabel(label));
+            groups[index] =
+                    isInHomeArray(label) ? findHomeGroup(label) : groupsByLabel.findFirstCandidate(hashLabel(label));
             prefetcher.addRecord(records.getArena(), groups[index]);
         }
     }
@@ -462,7 +517,7 @@ final class LabelForest {
     }
 
     private long findHomeGroup(long label) {
-        int index = Labels.getHomeIndex(label);
+        int index = getHomeIndex(label);
         return hasHomeGroup(label) ? Segments.getUint40(homeGroups.getPage(index), homeGroups.getOffset(index)) : NULL;
     }
 
@@ -505,16 +560,17 @@ final class LabelForest {
     }
 
     private void registerGroup(long label, long group) {
-        if (Labels.getHomeShard(label) != homeShard) {
+        if (!isInHomeArray(label)) {
             groupsByLabel.insertEntry(hashLabel(label), group);
             return;
         }
+        skipLabelsBefore(Labels.getSequence(label));
         if (Labels.getSequence(label) == homeGroupCount + 1L) {
-            homeGroups.ensureCapacity(++homeGroupCount);
+            homeGroups.ensureCapacity(++homeGroupCount - baseSequence);
         } else if (!hasHomeGroup(label)) {
             throw new IllegalStateException("label=%d does not follow sequence=%d".formatted(label, homeGroupCount));
         }
-        int index = Labels.getHomeIndex(label);
+        int index = getHomeIndex(label);
         long offset = homeGroups.getOffset(index);
         Segments.setUint40(homeGroups.prepareWrite(index, offset, Segments.UINT40_BYTES), offset, group);
     }

@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * caller must not read at a version whose deltas it has yet to apply.
  */
 public final class LabelIndex {
-    /** Every earlier image is also one of this version. Version 2 added holes of any size, and 3 successors. */
+    /** Every earlier image is also one of this version. Version 2 added holes of any size, and 3 successors and the base. */
     public static final int IMAGE_FORMAT_VERSION = 3;
 
     /** About 0.2 ms, in which a reader on another core ends its batch. Waking a parked owner can take far longer. */
@@ -50,9 +52,9 @@ public final class LabelIndex {
     /** A node record is MARKED if the node was ever banned. */
     private final ForestRecords records;
 
-    private final LabelForest forest;
-    private final SummaryStore summaries;
-    private final BanIndex bans;
+    final LabelForest forest;
+    final SummaryStore summaries;
+    final BanIndex bans;
     private final StagedSplit split;
     private final LabelStage stage;
     private final DeltaBatch deltaBatch;
@@ -64,6 +66,7 @@ public final class LabelIndex {
     private final long[] addressScratch = new long[2 * BATCH_SIZE];
     private final LabelReader ownReader = new LabelReader();
     private final StampedLock lock = new StampedLock();
+    private LabelBase base = LabelBase.NONE;
     private long appliedVersion;
     private boolean isIntact = true;
 
@@ -91,6 +94,28 @@ public final class LabelIndex {
 
     public int getShardId() {
         return shardId;
+    }
+
+    /** Returns what has replaced the earliest deltas. The caller must not read at a version before it. */
+    public LabelBase getBase() {
+        return base;
+    }
+
+    void startFromBase(LabelBase newBase) {
+        base = newBase;
+        appliedVersion = newBase.version();
+    }
+
+    /**
+     * Returns whether a record about key at version precedes the base, and the node has been absent at some time since.
+     * The base has no trace of that node's removal, so {@link #findLastRemoval} cannot override the record.
+     */
+    public boolean isObsolete(byte[] key, long version) {
+        if (version > base.version()) {
+            return false;
+        }
+        long node = forest.findNode(key, 0, key.length, partitioner.hashKey(key), base.version());
+        return node == NULL || forest.findFirstVersion(node) > version;
     }
 
     /** Returns the last version whose deltas have been applied. */
@@ -222,8 +247,8 @@ public final class LabelIndex {
     public Slice<byte[]> listMembers(long label, long version, boolean bannedOnly, byte[] position, int limit) {
         checkLimit(limit);
         return bannedOnly
-                ? bans.listBannedMembers(label, version, position, limit)
-                : MemberLister.listMembers(forest, label, version, position, limit);
+                ? bans.listBannedMembers(label, version, base.version(), position, limit)
+                : MemberLister.listMembers(forest, label, version, base.version(), position, limit);
     }
 
     /** Returns the last removal of a node up to version, which counts as a decision that it is not banned, or NONE. */
@@ -265,7 +290,7 @@ public final class LabelIndex {
     /** Like {@link #listBanChanges(long, byte[], int)}, for the changes after afterVersion. */
     public Slice<BanChange> listBanChanges(long afterVersion, long version, byte[] position, int limit) {
         checkLimit(limit);
-        return bans.listChanges(afterVersion, version, position, limit);
+        return bans.listChanges(afterVersion, version, base.version(), position, limit);
     }
 
     /** Returns the versions, up to version, of the last change of key to each state. */
@@ -284,53 +309,86 @@ public final class LabelIndex {
 
     /** Like {@link #listNodes(long, byte[], int)}, for the nodes that were created, or moved by a split, after afterVersion. */
     public Slice<LabeledNode> listNodes(long afterVersion, long version, byte[] position, int limit) {
-        return scanRecords(afterVersion, version, position, limit, (address, items) -> {
-            if (forest.isNode(address, version)) {
-                byte[] key = records.copyKey(address);
-                boolean banned = records.isMarked(address)
-                        && bans.isBanned(key, 0, key.length, partitioner.hashKey(key), version, ownReader.probe);
-                items.add(new LabeledNode(key, records.getLabel(forest.findRoot(address, version)), banned));
-            }
-        });
+        return scanRecords(
+                afterVersion,
+                version,
+                position,
+                limit,
+                LabeledNode::key,
+                start -> start.findLastNode(forest, version),
+                (address, items) -> {
+                    if (forest.isNode(address, version)) {
+                        byte[] key = records.copyKey(address);
+                        boolean banned = records.isMarked(address)
+                                && bans.isBanned(
+                                        key, 0, key.length, partitioner.hashKey(key), version, ownReader.probe);
+                        items.add(new LabeledNode(key, records.getLabel(forest.findRoot(address, version)), banned));
+                    }
+                });
     }
 
     /** Returns at most limit of the nodes of afterVersion that a removal up to version has taken. Pages like listNodes. */
     public Slice<byte[]> listRemovedNodes(long afterVersion, long version, byte[] position, int limit) {
-        return scanRecords(afterVersion, version, position, limit, (address, items) -> {
-            if (records.getKeyLength(address) != 0 && records.isTombstone(address)) {
-                long newest = forest.getChains().findNewest(address);
-                if (forest.selectNode(newest, afterVersion) != NULL
-                        && forest.findLastRemoval(newest, version) == records.getVersion(address)) {
-                    items.add(records.copyKey(address));
-                }
-            }
-        });
+        return scanRecords(
+                afterVersion,
+                version,
+                position,
+                limit,
+                key -> key,
+                start -> start.findLastTombstone(forest, version),
+                (address, items) -> {
+                    if (records.getKeyLength(address) != 0 && records.isTombstone(address)) {
+                        long newest = forest.getChains().findNewest(address);
+                        if (forest.selectNode(newest, afterVersion) != NULL
+                                && forest.findLastRemoval(newest, version) == records.getVersion(address)) {
+                            items.add(records.copyKey(address));
+                        }
+                    }
+                });
     }
 
     private interface RecordVisitor<T> {
         void visitRecord(long address, List<T> items);
     }
 
-    /** Visits up to limit of the records in (afterVersion, version]. */
+    /** Visits the records in (afterVersion, version] until it has limit items.
+     *
+     * @param findLastRecord returns the record of the last item of a position from an index with another base */
     private <T> Slice<T> scanRecords(
-            long afterVersion, long version, byte[] position, int limit, RecordVisitor<T> visitor) {
+            long afterVersion,
+            long version,
+            byte[] position,
+            int limit,
+            Function<T, byte[]> getKey,
+            ToLongFunction<Position> findLastRecord,
+            RecordVisitor<T> visitor) {
         checkLimit(limit);
         PagedArena arena = records.getArena();
-        long address = position.length == 0
-                ? arena.findPageStart(afterVersion)
-                : arena.findAddress(Positions.decodePosition(position));
+        Position start = Position.decode(position, base.version());
+        long address;
+        if (start.baseVersion() == base.version()) {
+            address = arena.findAddress(start.value());
+        } else {
+            address = start.hasLastItem()
+                    ? records.getFollowingRecord(findLastRecord.applyAsLong(start))
+                    : arena.findPageStart(afterVersion);
+        }
         while (afterVersion > 0 && address != NULL && records.getVersion(address) <= afterVersion) {
             address = records.getFollowingRecord(address);
         }
         List<T> items = new ArrayList<>();
-        for (int count = 0; count < limit && address != NULL && forest.existsAt(address, version); count++) {
+        long maxCount = (long) limit + MemberLister.MAX_SKIPPED_RECORDS;
+        for (long count = 0;
+                items.size() < limit && count < maxCount && address != NULL && forest.existsAt(address, version);
+                count++) {
             visitor.visitRecord(address, items);
             address = records.getFollowingRecord(address);
         }
+        Position next = items.isEmpty() ? start : start.withLastKey(partitioner.hashKey(getKey.apply(items.getLast())));
         return new Slice<>(
                 items,
                 address != NULL && forest.existsAt(address, version)
-                        ? Positions.encodePosition(arena.getPosition(address))
+                        ? next.encodeAt(arena.getPosition(address), base.version())
                         : null);
     }
 
@@ -383,6 +441,10 @@ public final class LabelIndex {
         summaries.saveImage(image);
         bans.saveImage(image);
         stage.saveImage(image);
+        if (base.version() > 0) {
+            base.encode(image.getFields());
+            summaries.saveBaseImage(image);
+        }
         return image;
     }
 
@@ -392,7 +454,11 @@ public final class LabelIndex {
         forest.loadImage(image);
         summaries.loadImage(image);
         bans.loadImage(image);
-        stage.loadImage(image);
+        stage.decodeActivations(image.getFields());
+        if (image.getFields().hasRemaining()) {
+            base = LabelBase.decode(image.getFields());
+            forest.setBaseSequence(summaries.loadBaseImage(image));
+        }
     }
 
     private static void checkLimit(int limit) {
@@ -503,8 +569,9 @@ public final class LabelIndex {
     }
 
     private void applyLink(long absorbedLabel, long label) {
-        // The summary that the stitcher routed by is exact, so a shard without members never receives a link.
-        if (!forest.linkLabel(absorbedLabel, label, appliedVersion)) {
+        // The summary that the stitcher routed by is exact, so a shard that never had a member receives no link.
+        // A base omits a label whose members have all left.
+        if (!forest.linkLabel(absorbedLabel, label, appliedVersion) && base.version() == 0) {
             throw new IllegalStateException("absorbedLabel=%d has no members on shardId=%d at version=%d"
                     .formatted(absorbedLabel, shardId, appliedVersion));
         }

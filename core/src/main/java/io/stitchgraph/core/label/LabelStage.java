@@ -7,10 +7,10 @@ import io.stitchgraph.core.delta.ChunkWriter;
 import io.stitchgraph.core.delta.DeltaBatch;
 import io.stitchgraph.core.delta.DeltaWriter;
 import io.stitchgraph.core.delta.StageDelta;
-import io.stitchgraph.core.memory.ImageReader;
 import io.stitchgraph.core.memory.ImageWriter;
 import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -83,7 +83,7 @@ public final class LabelStage {
         return chunkCount;
     }
 
-    /** Returns every activation, oldest first. */
+    /** Returns the last activation up to the index's base, and every later one, oldest first. */
     public List<Activation> listActivations() {
         return Collections.unmodifiableList(activations);
     }
@@ -164,7 +164,7 @@ public final class LabelStage {
                 stageId = version;
                 reservation = reserve;
                 forest.reserveHomeLabels(reserve.firstSequence(), reserve.labelCount());
-                summaries.reserveLabels(reserve.labelCount());
+                summaries.reserveLabels(reserve.firstSequence(), reserve.labelCount());
             }
             case StageDelta.Drop _ -> dropStage();
             case StageDelta.Activate activate -> {
@@ -183,17 +183,30 @@ public final class LabelStage {
     }
 
     void saveImage(ImageWriter image) {
-        image.getFields()
-                .writeList(
-                        activations,
-                        (activation, writer) -> writer.writeVarint(activation.version())
-                                .writeVarint(activation.stageId())
-                                .writeLong(activation.operationId()));
+        encodeActivations(activations, image.getFields());
     }
 
-    void loadImage(ImageReader image) {
-        activations.addAll(image.getFields()
-                .readList(reader -> new Activation(reader.readVarint(), reader.readVarint(), reader.readLong())));
+    /** A base keeps one, so that a log which has yet to commit it is still known to be behind. */
+    void encodeLastActivation(long version, ByteWriter output) {
+        encodeActivations(
+                activations.reversed().stream()
+                        .filter(activation -> activation.version() <= version)
+                        .limit(1)
+                        .toList(),
+                output);
+    }
+
+    private static void encodeActivations(List<Activation> activations, ByteWriter output) {
+        output.writeList(
+                activations,
+                (activation, writer) -> writer.writeVarint(activation.version())
+                        .writeVarint(activation.stageId())
+                        .writeLong(activation.operationId()));
+    }
+
+    void decodeActivations(ByteReader input) {
+        activations.addAll(
+                input.readList(reader -> new Activation(reader.readVarint(), reader.readVarint(), reader.readLong())));
     }
 
     private void finishCleanup() {

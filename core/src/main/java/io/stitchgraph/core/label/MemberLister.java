@@ -15,21 +15,25 @@ final class MemberLister {
     private static final int INITIAL_CAPACITY = 512;
 
     /** A call ends early after this many records of former members, so that its time is bounded. */
-    private static final int MAX_SKIPPED_RECORDS = 4096;
+    static final int MAX_SKIPPED_RECORDS = 4096;
 
     private MemberLister() {}
 
     /** Returns the keys of at most limit members of label at version. */
-    static Slice<byte[]> listMembers(LabelForest forest, long label, long version, byte[] position, int limit) {
+    static Slice<byte[]> listMembers(
+            LabelForest forest, long label, long version, long baseVersion, byte[] start, int limit) {
+        Position position = Position.decode(start, baseVersion);
         ForestRecords records = forest.getRecords();
         long group = forest.findGroup(label);
         long node;
-        if (position.length > 0) {
-            node = records.getArena().findAddress(Positions.decodePosition(position));
+        if (position.baseVersion() == baseVersion || position.hasLastItem()) {
+            boolean isExact = position.baseVersion() == baseVersion;
+            node = isExact ? records.getArena().findAddress(position.value()) : position.findLastNode(forest, version);
             if (node == NULL || !forest.isInMemberList(node, group, version)) {
                 throw new CorruptDataException(
                         "position=%d is not a member of label=%d at version=%d".formatted(node, label, version));
             }
+            node = isExact ? node : forest.skipLinks(records.getNext(node), version);
         } else {
             boolean isLive = group != NULL && forest.findRoot(group, version) == group;
             node = isLive ? forest.skipLinks(group, version) : NULL;
@@ -37,6 +41,7 @@ final class MemberLister {
         var writer = new ByteWriter(INITIAL_CAPACITY);
         byte[] key = new byte[Keys.MAX_LENGTH];
         int keyCount = 0;
+        long lastNode = NULL;
         for (int skippedCount = 0; node != NULL; node = forest.skipLinks(records.getNext(node), version)) {
             if (forest.isNode(node, version)) {
                 if (keyCount == limit) {
@@ -44,16 +49,17 @@ final class MemberLister {
                 }
                 writer.writeBytes(key, 0, records.readKey(node, key));
                 keyCount++;
+                lastNode = node;
             } else if (++skippedCount > MAX_SKIPPED_RECORDS
                     && forest.getChains().containsRecord(node)) {
                 break;
             }
         }
         var keys = new EncodedList<>(List.of(EncodedList.Chunk.wrap(writer, keyCount)), ByteReader::readBytes);
+        position = lastNode == NULL
+                ? position
+                : position.withLastKey(forest.getChains().hashKey(lastNode));
         return new Slice<>(
-                keys,
-                node == NULL
-                        ? null
-                        : Positions.encodePosition(records.getArena().getPosition(node)));
+                keys, node == NULL ? null : position.encodeAt(records.getArena().getPosition(node), baseVersion));
     }
 }

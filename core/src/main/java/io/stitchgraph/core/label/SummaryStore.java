@@ -54,26 +54,35 @@ final class SummaryStore {
     private final PagedArray elements;
     private final HistoryStore history;
     private final PagedArena buffers;
+    private final SummarySlots slots;
     private int labelCount;
+
+    /** Whether labels that were reserved before the base may precede the next one. */
+    private boolean maySkipLabels;
 
     SummaryStore(int shardCount, int heavyThreshold, Memory memory) {
         this.rotation = SummaryRotation.create(shardCount, heavyThreshold);
         this.heavyThreshold = heavyThreshold;
         this.elements = new PagedArray(memory, 2 * UINT40_BYTES);
         this.history = new HistoryStore(memory);
+        this.slots = new SummarySlots(memory);
         this.buffers = new PagedArena(memory::allocate);
     }
 
     /** Appends a summary. Labels must first appear in sequence order, unless they are reserved. A shardsLength of 0 keeps the shard set. */
     void appendSummary(
             long label, long version, long size, long bannedCount, byte[] array, int shardsOffset, int shardsLength) {
+        if (getSlot(label) == SummarySlots.NO_SLOT) {
+            return; // The label was not live at the base, so no read can ask for it.
+        }
+        skipLabelsBefore(Labels.getSequence(label));
         if (Labels.getSequence(label) == labelCount + 1L) {
-            elements.ensureCapacity(++labelCount);
+            elements.ensureCapacity(slots.countSlots(++labelCount));
         } else if (!containsLabel(label)) {
             throw new IllegalStateException("label=%d does not follow sequence=%d".formatted(label, labelCount));
         }
-        long offset = elements.getOffset(Labels.getHomeIndex(label));
-        MemorySegment page = elements.prepareWrite(Labels.getHomeIndex(label), offset, 2 * UINT40_BYTES);
+        long offset = elements.getOffset(getSlot(label));
+        MemorySegment page = elements.prepareWrite(getSlot(label), offset, 2 * UINT40_BYTES);
         long head = Segments.getUint40(page, offset);
         long bufferFlag = head & HAS_BUFFER;
         if (shardsLength > UINT40_BYTES || (shardsLength > 0 && bufferFlag != 0)) {
@@ -113,9 +122,41 @@ final class SummaryStore {
     }
 
     /** Lets the next count labels get their first summaries in any order, or never. Those may be hidden. */
-    void reserveLabels(int count) {
+    void reserveLabels(int firstSequence, int count) {
+        skipLabelsBefore(firstSequence);
         labelCount += count;
-        elements.addHole(labelCount);
+        elements.addHole(slots.countSlots(labelCount));
+    }
+
+    /** Adds the next live label of a base. A size of 0 stands for a rotation marker. */
+    void addBaseSummary(long label, long version, long size, long bannedCount, byte[] shards) {
+        labelCount = (int) Labels.getSequence(label);
+        slots.addBaseLabel(labelCount);
+        elements.ensureCapacity(slots.countSlots(labelCount));
+        appendSummary(label, version, size, size == MARKER_SIZE ? ROTATED : bannedCount, shards, 0, shards.length);
+    }
+
+    void endBase(int lastSequence) {
+        slots.skipThrough(lastSequence);
+        labelCount = lastSequence;
+        maySkipLabels = true;
+    }
+
+    /** Returns whether a reference that {@link #findSummary} has returned is to the shard of each period. */
+    boolean isRotated(long label, long version) {
+        return history.getBannedCount(history.findEntry(getNewestEntry(label), version)) == ROTATED;
+    }
+
+    private void skipLabelsBefore(long sequence) {
+        if (maySkipLabels && sequence > labelCount) {
+            maySkipLabels = false;
+            labelCount = (int) sequence - 1;
+            elements.addHole(slots.countSlots(labelCount));
+        }
+    }
+
+    private int getSlot(long label) {
+        return slots.findSlot(Labels.getSequence(label));
     }
 
     void activateHiddenSummaries(long version) {
@@ -125,7 +166,7 @@ final class SummaryStore {
 
     /** The hidden summaries must all belong to the count labels from firstSequence on. */
     void dropHiddenSummaries(int firstSequence, int count) {
-        elements.clearElements(firstSequence - 1, firstSequence - 1 + count);
+        elements.clearElements(slots.findSlot(firstSequence), slots.findSlot(firstSequence) + count);
         history.dropHiddenEntries();
         buffers.dropHiddenPages();
     }
@@ -136,7 +177,7 @@ final class SummaryStore {
         if (entry == NULL) {
             return null;
         }
-        ShardSet shards = readShards(Labels.getHomeIndex(label));
+        ShardSet shards = readShards(getSlot(label));
         long size = history.getSize(entry);
         if (size != MARKER_SIZE) {
             return new Summary(size, history.getBannedCount(entry), shards);
@@ -155,7 +196,7 @@ final class SummaryStore {
     void prefetchElements(long[] labels, int count, Prefetcher prefetcher) {
         for (int index = 0; index < count; index++) {
             if (containsLabel(labels[index])) {
-                prefetcher.addElement(elements, Labels.getHomeIndex(labels[index]));
+                prefetcher.addElement(elements, getSlot(labels[index]));
             }
         }
     }
@@ -180,7 +221,10 @@ final class SummaryStore {
     }
 
     long getAllocatedBytes() {
-        return elements.getAllocatedBytes() + history.getAllocatedBytes() + buffers.getAllocatedBytes();
+        return elements.getAllocatedBytes()
+                + history.getAllocatedBytes()
+                + buffers.getAllocatedBytes()
+                + slots.getAllocatedBytes();
     }
 
     void saveImage(ImageWriter image) {
@@ -197,8 +241,19 @@ final class SummaryStore {
         buffers.loadImage(image);
     }
 
+    /** Follows the image of an index that has a base. Returns the base's last sequence number. */
+    int loadBaseImage(ImageReader image) {
+        slots.loadImage(image);
+        maySkipLabels = labelCount == slots.getBaseSequence();
+        return slots.getBaseSequence();
+    }
+
+    void saveBaseImage(ImageWriter image) {
+        slots.saveImage(image);
+    }
+
     private boolean containsLabel(long label) {
-        return Labels.getSequence(label) >= 1 && Labels.getSequence(label) <= labelCount;
+        return Labels.getSequence(label) <= labelCount && getSlot(label) != SummarySlots.NO_SLOT;
     }
 
     /** Returns whether entry is a marker of that kind which holds at version too. */
@@ -218,7 +273,7 @@ final class SummaryStore {
     }
 
     private long getNewestEntry(long label) {
-        int index = Labels.getHomeIndex(label);
+        int index = getSlot(label);
         return Segments.getUint40(elements.getPage(index), elements.getOffset(index)) & ~HAS_BUFFER;
     }
 

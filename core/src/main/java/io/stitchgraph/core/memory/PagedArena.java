@@ -53,6 +53,7 @@ public final class PagedArena {
     /** The indexes below pageCount whose pages were dropped. */
     private final IntArrayList freePages = new IntArrayList();
 
+    private boolean hasUnorderedVersions;
     private int reservedPage;
     private int pageCount;
     private long allocatedBytes;
@@ -72,6 +73,11 @@ public final class PagedArena {
         }
         reservedPage = page;
         return (long) page << PAGE_BITS | endOffsets[page];
+    }
+
+    /** While this is true, new pages have the base version 0, so that their records may come in any order. None may be hidden. */
+    public void setUnorderedVersions(boolean isUnordered) {
+        hasUnorderedVersions = isUnordered;
     }
 
     /** Ends the reserved record at endOffset in its page. */
@@ -243,7 +249,7 @@ public final class PagedArena {
             pageSizes[page] = pageBytes;
             allocatedBytes += pageBytes;
         }
-        baseVersions[page] = version;
+        baseVersions[page] = hasUnorderedVersions ? 0 : version;
         endOffsets[page] = FIRST_OFFSET;
         return page;
     }

@@ -77,8 +77,7 @@ final class InvalidInputTest {
         LabelIndex index = graph.indexes.getFirst();
         long label = graph.findNode("a", 1).label();
         List<byte[]> positions = IntStream.range(0, 1 << 16)
-                .mapToObj(value ->
-                        Positions.encodePosition((long) (value >>> 13) << PagedArena.PAGE_BITS | (value & 8191)))
+                .mapToObj(value -> encodePosition((long) (value >>> 13) << PagedArena.PAGE_BITS | (value & 8191)))
                 .toList();
 
         assertThat(positions)
@@ -90,14 +89,14 @@ final class InvalidInputTest {
                 .isEmpty();
         assertThat(positions)
                 .map(position ->
-                        Positions.encodePosition(Positions.decodePosition(position) + (1L << PagedArena.ADDRESS_BITS)))
+                        encodePosition(new ByteReader(position).readVarint() + (1L << PagedArena.ADDRESS_BITS)))
                 .filteredOn(position -> isAccepted(() -> index.listMembers(label, 1, true, position, 1)))
                 .hasSize(1);
         assertThat(positions)
                 .filteredOn(position -> isAccepted(() -> index.listBanChanges(1, position, 1)))
                 .hasSize(2);
-        for (byte[] position : List.of(
-                new byte[] {-1}, new byte[] {1, 1}, Positions.encodePosition(-1), Positions.encodePosition(1L << 60))) {
+        for (byte[] position :
+                List.of(new byte[] {-1}, new byte[] {1, 1}, encodePosition(-1), encodePosition(1L << 60))) {
             assertThatThrownBy(() -> index.listMembers(label, 1, false, position, 1))
                     .isInstanceOf(CorruptDataException.class);
             assertThatThrownBy(() -> index.listBanChanges(1, position, 1)).isInstanceOf(CorruptDataException.class);
@@ -229,5 +228,10 @@ final class InvalidInputTest {
         } catch (CorruptDataException _) {
             return false;
         }
+    }
+
+    /** The form of a release before 0.6.0, without a last item. */
+    private static byte[] encodePosition(long value) {
+        return new ByteWriter().writeVarint(value).toByteArray();
     }
 }

@@ -182,6 +182,15 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                                 unblock.requestId(), unblock.content(), query.getTimeoutMillis(), callback)));
     }
 
+    void startRetention(Query query, Exchange exchange) {
+        exchange.parseBody(
+                RemovalRequests::parseRetention,
+                retention -> callForAcceptance(
+                        exchange,
+                        callback -> service.startRetention(
+                                retention.requestId(), retention.content(), query.getTimeoutMillis(), callback)));
+    }
+
     void addBlocks(Query query, Exchange exchange) {
         exchange.parseBody(
                 RemovalRequests::parseBlocks,

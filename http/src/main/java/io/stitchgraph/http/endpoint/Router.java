@@ -46,6 +46,7 @@ public record Router(
             case SETTINGS -> operations.readSettings(query, exchange);
             case CHANGE_SETTINGS -> operations.changeSettings(query, exchange);
             case REMOVALS -> operations.startRemoval(query, exchange);
+            case RETENTION -> operations.startRetention(query, exchange);
             case UNBLOCKS -> operations.unblockNodes(query, exchange);
             case START_AUDIT -> operations.startAudit(query, exchange);
             case OPERATIONS -> operations.listOperations(query, exchange);

@@ -90,6 +90,22 @@ public final class RemovalRequests {
                         Boolean.TRUE.equals(isDryRun)));
     }
 
+    /** The content is the oldest version. */
+    public static Named<Long> parseRetention(JsonReader reader) throws IOException {
+        Long oldestVersion = null;
+        String requestId = null;
+        reader.startObject();
+        for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+            switch (field) {
+                case "oldestVersion" ->
+                    oldestVersion = reader.requireFirst(oldestVersion).readNonNegativeLong();
+                case "requestId" -> requestId = LoadRequests.readName(reader.requireFirst(requestId));
+                default -> throw reader.createUnknownFieldRefusal();
+            }
+        }
+        return Named.create(requestId, reader.requireField("oldestVersion", oldestVersion));
+    }
+
     public static Named<List<byte[]>> parseUnblock(JsonReader reader) throws IOException {
         List<byte[]> keys = null;
         String requestId = null;

@@ -40,6 +40,7 @@ public enum Route {
     FINISH_LOAD_PART("POST", "/v1/loads/finish-part", Role.WRITE),
     REMOVALS("POST", "/v1/removals", Role.ADMIN),
     UNBLOCKS("POST", "/v1/unblocks", Role.ADMIN),
+    RETENTION("POST", "/v1/admin/retention", Role.ADMIN),
     START_AUDIT("POST", "/v1/audits", Role.READ, "version"),
     OPERATIONS("GET", "/v1/operations", Role.READ),
     OPERATION("GET", "/v1/operations/", Role.READ),

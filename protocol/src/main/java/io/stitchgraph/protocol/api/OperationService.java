@@ -44,6 +44,9 @@ public interface OperationService {
     /** Commits changes, in which an empty value unsets its setting. The result is the current settings, so no changes make a fresh read. */
     void changeSettings(Map<Setting, OptionalDouble> changes, long timeoutMillis, Callback<Settings> callback);
 
+    /** Starts a retention, or returns the one that has requestId. An oldestVersion below the present one repeats only the purge. */
+    void startRetention(String requestId, long oldestVersion, long timeoutMillis, Callback<OperationStatus> callback);
+
     /** Ends the blocks of keys, or returns the unblock that has requestId. The result is done. */
     void unblockNodes(String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback);
 

@@ -9,6 +9,7 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationProgress;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationRecord.Attempt;
@@ -157,11 +158,16 @@ public final class OperationLeader {
         return isNew;
     }
 
-    /** Logs the start of a routine operation, unless another change of this leader's own is pending. The caller repeats it until the table has the operation. */
-    public void startOwnOperation(OperationChange start) {
-        if (pendingChanges.stream().allMatch(pending -> pending.caller() != null)) {
-            logChange(null, start, start);
+    /** Logs change, unless an earlier one of this leader's own is in flight. The caller repeats it until the table has it. */
+    public void logOwnChange(OperationChange change) {
+        if (pendingChanges.stream().noneMatch(pending -> pending.caller() == null)) {
+            logChange(null, change, change);
         }
+    }
+
+    /** For an operation without a coordinator. */
+    public void setProgress(OperationRecord record, OperationProgress progress) {
+        getActivity(record).progress = progress;
     }
 
     /** Called about twice a second, and after each change of the table. */
@@ -212,6 +218,9 @@ public final class OperationLeader {
     }
 
     private @Nullable OperationChange superviseAttempt(OperationRecord record, boolean isJobAssigned) {
+        if (record.getKind() == OperationKind.RETENTION) {
+            return null; // It has no job.
+        }
         Attempt attempt = record.attempt();
         long silentNanos = readActiveNanos() - getActivity(record).heardNanos;
         if (attempt.coordinatorId() != Attempt.NO_COORDINATOR) {

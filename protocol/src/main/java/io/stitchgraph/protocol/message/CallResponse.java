@@ -27,7 +27,9 @@ public record CallResponse(long callId, Status status, long value, Bytes payload
         /** The read waits for edges, which the group whose id is value has held up for a while. */
         AWAITING_GROUP,
         /** The write had no effect, because the outbox for the shard whose id is value is full. */
-        OUTBOX_FULL
+        OUTBOX_FULL,
+        /** Retention has deleted the version of the read on this replica. */
+        VERSION_EXPIRED
     }
 
     /** Returns the answer to a write. latestVersion is where an expired one is resolved again. */

@@ -37,6 +37,12 @@ public sealed interface GroupRequest extends Message
      * @param minVersion the version that the replica must have applied
      */
     record Lookup(boolean isSummary, boolean isLatest, long minVersion, Bytes items) implements GroupRequest {
+        /** The result for a node at a version that retention has deleted. It would otherwise mean absent and banned. */
+        public static final int EXPIRED_NODE = 1;
+
+        /** The same for a summary, in place of its first boolean. */
+        public static final int EXPIRED_SUMMARY = 2;
+
         static Lookup decode(ByteReader reader) {
             return new Lookup(reader.readBoolean(), reader.readBoolean(), reader.readVarint(), Bytes.decode(reader));
         }

@@ -302,6 +302,42 @@ public sealed interface StageRequest extends GroupRequest {
         }
     }
 
+    /** Logged by the root's leader. It raises the oldest version for a retention, unless another operation has a job. */
+    record StartRetention(long operationId) implements ForRoot {
+        static StartRetention decode(ByteReader reader) {
+            return new StartRetention(reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(operationId);
+        }
+    }
+
+    /**
+     * Logged by a shard's leader after all edges, loads and removals up to oldestVersion. The first chunkCount chunks of
+     * the stage baseId are the labels of baseVersion, and replace the deltas and the stages up to it.
+     */
+    record CommitRetention(long oldestVersion, long baseVersion, long baseId, int chunkCount) implements LoadRecord {
+        public static final CommitRetention NONE = new CommitRetention(0, 0, 0, 0);
+
+        /** The ids of bases are random numbers from here up, and so are above the id of every other stage. */
+        public static final long MIN_BASE_ID = 1L << 61;
+
+        public static CommitRetention decode(ByteReader reader) {
+            return new CommitRetention(
+                    reader.readVarint(), reader.readVarint(), reader.readVarint(), reader.readVarint32());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(oldestVersion)
+                    .writeVarint(baseVersion)
+                    .writeVarint(baseId)
+                    .writeVarint(chunkCount);
+        }
+    }
+
     /** Logged by the root's leader. It drops the open stage if its attempt has ended. */
     record DropStage() implements ForRoot {
         @Override

@@ -7,5 +7,6 @@ public enum OperationKind {
     UNBLOCK,
     /** Adds the blocks of an export. */
     BLOCK,
-    REMOVAL
+    REMOVAL,
+    RETENTION
 }

@@ -201,6 +201,14 @@ public record OperationRecord(
                 changeRevision);
     }
 
+    /** Drops the findings about a version before oldestVersion, which are the only texts that name keys. */
+    OperationRecord withoutKeys(long oldestVersion) {
+        if (result != null && !result.findings().isEmpty() && result.version() < oldestVersion) {
+            return withResult(new OperationResult(result.version(), result.counts(), List.of()));
+        }
+        return this;
+    }
+
     OperationRecord withChangeRevision(long revision) {
         return changeRevision == 0
                 ? this

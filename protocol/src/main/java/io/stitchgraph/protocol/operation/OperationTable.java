@@ -204,6 +204,45 @@ public record OperationTable(
         return new OperationTable(newRevision, forgottenVersion, forgottenLoads, List.copyOf(newRecords));
     }
 
+    /** Returns whether the retention with id may start: no job runs, and no earlier operation is running, except for started retentions. An upload counts only while it has pending bans, which are based on an earlier version. */
+    public boolean canStartRetention(long id, RetentionState retention) {
+        List<OperationRecord> waiting = records.stream()
+                .filter(record -> !record.isEnded() && !retention.hasStarted(record))
+                .filter(record -> record.state() == State.RUNNING
+                        || record.parts().stream().anyMatch(part -> part.banState() == LoadPart.BanState.PENDING))
+                .toList();
+        return !waiting.isEmpty()
+                && waiting.getFirst().id() == id
+                && waiting.getFirst().getKind() == OperationKind.RETENTION
+                && waiting.stream().allMatch(record -> record.attempt().coordinatorId() == Attempt.NO_COORDINATOR);
+    }
+
+    /** Drops the texts that may name a key of a version before oldestVersion. */
+    public OperationTable withoutKeys(long oldestVersion, long rootVersion) {
+        return new OperationTable(
+                computeNextRevision(rootVersion),
+                forgottenVersion,
+                forgottenLoads,
+                records.stream()
+                        .map(record -> record.withoutKeys(oldestVersion))
+                        .toList());
+    }
+
+    /** Fails the unfinished audits of versions before oldestVersion. */
+    public OperationTable failExpiredAudits(long oldestVersion, long rootVersion) {
+        OperationTable table = this;
+        for (OperationRecord record : records) {
+            if (record.getKind() == OperationKind.AUDIT
+                    && !record.isEnded()
+                    && record.definition().version() < oldestVersion) {
+                table = table.applyChange(
+                        new OperationChange.Fail(record.id(), "retention has deleted the version of this audit"),
+                        rootVersion);
+            }
+        }
+        return table;
+    }
+
     /** Adds an operation that has begun and ended in the version of result. */
     public OperationTable addDoneOperation(Definition definition, OperationResult result) {
         long id = computeNextRevision(result.version());

@@ -10,15 +10,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The root's replicated state about removals. Immutable.
+ * The root's replicated state about removals, and about the retention that deletes what they hide. Immutable.
  *
  * @param lastVersion the version of the last removal, or 0
  * @param pending the unfinished removals, oldest first
  * @param ended the last removals that have ended, oldest first. The table of operations forgets them much sooner, because every
  * server copies it, and one switch can end many.
  */
-public record RemovalTable(long lastVersion, List<Pending> pending, List<OperationRecord> ended) {
-    public static final RemovalTable EMPTY = new RemovalTable(0, List.of(), List.of());
+public record RemovalTable(
+        long lastVersion, List<Pending> pending, List<OperationRecord> ended, RetentionState retention) {
+    public static final RemovalTable EMPTY = new RemovalTable(0, List.of(), List.of(), RetentionState.NONE);
 
     private static final int MAX_ENDED_COUNT = 5000;
 
@@ -48,15 +49,21 @@ public record RemovalTable(long lastVersion, List<Pending> pending, List<Operati
         return new RemovalTable(
                 reader.readVarint(),
                 reader.readList(Pending::decode),
-                reader.readList(in -> OperationRecord.decode(in, OperationTable.FORMAT_VERSION)));
+                reader.readList(in -> OperationRecord.decode(in, OperationTable.FORMAT_VERSION)),
+                RetentionState.decode(reader));
     }
 
     public void encode(ByteWriter writer) {
         writer.writeVarint(lastVersion).writeList(pending, Pending::encode).writeList(ended, OperationRecord::encode);
+        retention.encode(writer);
     }
 
     public RemovalTable withLastVersion(long version) {
-        return new RemovalTable(version, pending, ended);
+        return new RemovalTable(version, pending, ended, retention);
+    }
+
+    public RemovalTable withRetention(RetentionState newRetention) {
+        return new RemovalTable(lastVersion, pending, ended, newRetention);
     }
 
     public boolean hasUnfinishedExpiry() {
@@ -78,7 +85,7 @@ public record RemovalTable(long lastVersion, List<Pending> pending, List<Operati
 
     public RemovalTable withPending(Pending removal) {
         return new RemovalTable(
-                lastVersion, Stream.concat(pending.stream(), Stream.of(removal)).toList(), ended);
+                lastVersion, Stream.concat(pending.stream(), Stream.of(removal)).toList(), ended, retention);
     }
 
     /** Replaces the definitions of the removals that have ended in operations by their records. */
@@ -96,7 +103,8 @@ public record RemovalTable(long lastVersion, List<Pending> pending, List<Operati
         return new RemovalTable(
                 lastVersion,
                 pending.stream().filter(isUnfinished).toList(),
-                List.copyOf(records.subList(Math.max(0, records.size() - MAX_ENDED_COUNT), records.size())));
+                List.copyOf(records.subList(Math.max(0, records.size() - MAX_ENDED_COUNT), records.size())),
+                retention);
     }
 
     /** Returns the ended removal that request concerns, or null. */

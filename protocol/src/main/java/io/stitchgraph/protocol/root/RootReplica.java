@@ -21,6 +21,7 @@ import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.RecoveryEpochsMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.RetentionMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StageRequest;
@@ -226,7 +227,11 @@ public final class RootReplica implements StateMachine {
                 // view.
                 context.send(
                         context.serverId(),
-                        new StreamMessage.Metadata(RootRecoveryCheck.getCertainVersion(state), state.getMetadata()));
+                        new StreamMessage.Metadata(
+                                RootRecoveryCheck.getCertainVersion(state),
+                                state.getMetadata(),
+                                state.getOldestVersion(),
+                                state.getImports()));
             }
         }
     }
@@ -253,6 +258,19 @@ public final class RootReplica implements StateMachine {
                     new RecoveryCheckMessage.Assignments(
                             backlog.createAssignmentUpdate(state.getVersion()), backlog.getTrimmedVersion()));
         }
+    }
+
+    public void handleRetentionAnswer(int senderId, RetentionMessage.Answer answer) {
+        RootLeader currentLeader = getLeader();
+        if (currentLeader != null) {
+            currentLeader.handleRetentionAnswer(senderId, answer);
+        }
+    }
+
+    /** Returns true if this replica has applied the trim of every shard's deltas up to version, in which each has a block. */
+    public boolean hasTrimmedDeltas(long version) {
+        return state != null
+                && state.getBacklogs().stream().allMatch(backlog -> backlog.getTrimmedVersion() >= version);
     }
 
     public void handleRankingResult(RankingScan.Result result) {

@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.message.RankingMessage;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.RetentionMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
@@ -51,6 +52,7 @@ public final class RootRoutes {
         addHandler(StreamMessage.Subscribers.class, (root, _, subscribers) -> root.handleSubscribers(subscribers));
         addHandler(ReplicaMessage.FetchDeltas.class, ReplicaMessage.FetchDeltas::isForRoot, RootReplica::handleFetch);
         addHandler(RankingMessage.Answer.class, (root, _, answer) -> root.handleRankingResult(answer.result()));
+        addHandler(RetentionMessage.Answer.class, RootReplica::handleRetentionAnswer);
         addHandler(WitnessMessage.Survivor.class, RootReplica::handleSurvivor);
         addHandler(
                 RecoveryCheckMessage.FetchAssignments.class,

@@ -21,6 +21,7 @@ import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.RetentionMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.ShippingStatus;
@@ -44,6 +45,7 @@ import io.stitchgraph.protocol.shard.read.ShardScanner;
 import io.stitchgraph.protocol.shard.recovery.ShardRecoveryCheck;
 import io.stitchgraph.protocol.shard.recovery.ShardSupervisor;
 import io.stitchgraph.protocol.shard.recovery.WitnessClient;
+import io.stitchgraph.protocol.shard.retention.ShardRetention;
 import io.stitchgraph.protocol.shard.shipping.EdgeReadBarrier;
 import io.stitchgraph.protocol.shard.stage.ShardStages;
 import io.stitchgraph.replication.Replica;
@@ -88,6 +90,7 @@ public final class ShardReplica implements StateMachine {
     private final RankingScanner rankingScanner;
     private final WitnessClient witnessClient;
     private final LabelLoadRetry loadRetry;
+    private final ShardRetention retention;
     private final CoalescingTask progressTask;
     private @Nullable Leadership leadership;
     private @Nullable ShardRecoveryCheck recoveryCheck;
@@ -139,6 +142,7 @@ public final class ShardReplica implements StateMachine {
         rankingScanner = new RankingScanner(context, reader, follower);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         loadRetry = new LabelLoadRetry(context, shardId, follower, restartReplica);
+        retention = new ShardRetention(context, log, follower, this::requestStoredEdges);
         progressTask = new CoalescingTask(context, this::sendProgress);
         progressTask.runAligned(PROGRESS_PERIOD_NANOS);
     }
@@ -374,6 +378,12 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
+    /** Works on the phase of poll. Returns what this replica waits for, or null if it has completed that phase. */
+    public @Nullable String handleRetentionPoll(RetentionMessage.Poll poll) {
+        return retention.handlePoll(
+                poll, leadership == null ? null : leadership.leader().getStages());
+    }
+
     public void handleRankingRequest(int senderId, RankingScan.Request request) {
         rankingScanner.handleRequest(senderId, request);
     }
@@ -434,6 +444,7 @@ public final class ShardReplica implements StateMachine {
     @Override
     public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
         stopLeading();
+        retention.resetPurge();
         context.addCount(Counter.CHECKPOINTS_RESTORED, checkpoint == null ? 0 : 1);
         log.restoreCheckpoint(checkpoint, damage -> {
             follower.handleNewChunks();
@@ -560,6 +571,7 @@ public final class ShardReplica implements StateMachine {
     }
 
     private void stopLeading() {
+        retention.stopLeading();
         if (recoveryCheck != null) {
             recoveryCheck.close();
             recoveryCheck = null;
@@ -624,5 +636,6 @@ public final class ShardReplica implements StateMachine {
         }
         progressTask.runAligned(PROGRESS_PERIOD_NANOS);
         loadRetry.checkProgress();
+        retention.followLog();
     }
 }

@@ -89,6 +89,23 @@ public final class CheckpointStore {
         }
     }
 
+    /** Returns the directories that exist or are about to be created. */
+    public Set<String> listNames() {
+        Set<String> names = new HashSet<>(referenceCounts.keySet());
+        names.addAll(orphanNames);
+        return names;
+    }
+
+    /** Runs onDone once the deletions so far are durable. */
+    public void syncDeletions(Runnable onDone) {
+        runWrite(
+                directory -> {
+                    directory.sync();
+                    return onDone;
+                },
+                Runnable::run);
+    }
+
     boolean hasOrphans() {
         return !orphanNames.isEmpty();
     }

@@ -89,6 +89,7 @@ public final class StateMachineDriver {
     private boolean isStateRejected;
 
     private boolean isApplyingEntry;
+    private long restoreCount;
     private long appliedIndex;
     private long appliedBytes;
     private long checkpointStartNanos;
@@ -133,6 +134,10 @@ public final class StateMachineDriver {
 
     public LogArchive getArchive() {
         return archive;
+    }
+
+    public long getRestoreCount() {
+        return restoreCount;
     }
 
     public boolean isRestoring() {
@@ -232,6 +237,7 @@ public final class StateMachineDriver {
 
     /** Restores checkpoint, which must not be older than the log's, and takes over a reference to its directory. */
     void restoreCheckpoint(Checkpoint checkpoint, RestoreListener listener) {
+        restoreCount++;
         restore = new Restore(checkpoint, listener);
         context.scheduleStep();
     }

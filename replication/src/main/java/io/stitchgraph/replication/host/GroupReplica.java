@@ -247,6 +247,10 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
         }
     }
 
+    StateMachineDriver getDriver() {
+        return driver;
+    }
+
     @Override
     public boolean isCheckpointInTransfer() {
         return sender.hasLeases();

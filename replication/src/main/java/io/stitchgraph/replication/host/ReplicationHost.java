@@ -154,6 +154,10 @@ public final class ReplicationHost {
         return summary.conflictsWith(committed.position()) || committed.conflictsWith(summary.position());
     }
 
+    public FilePurge startPurge() {
+        return new FilePurge(replicas, store, checkpoints);
+    }
+
     /** Returns the groups that have state here, whether or not they have been started, in ascending order. */
     public Set<Integer> getStoredGroupIds() {
         var groupIds = new TreeSet<Integer>();

@@ -47,6 +47,9 @@ final class LogSegments {
     private long nextNumber;
     private boolean isRollRequested;
 
+    /** The segments with lower numbers may hold bytes that must be erased. They are deleted instead of recycled. */
+    private long firstCleanNumber;
+
     /** Blocks until the first spare is ready. */
     LogSegments(
             Platform platform,
@@ -116,9 +119,39 @@ final class LogSegments {
                         .formatted(segment.getPath(), reason));
     }
 
-    /** Returns whether the segment that holds the batch sequence, or a later one, is damaged. */
-    boolean hasDamageSince(long sequence) {
-        return listSegmentsSince(sequence).stream().anyMatch(segment -> segment.isDamaged);
+    /** Makes every present segment stale, and replaces the spares, which keep the bytes of their earlier use. */
+    void expireSegments() {
+        firstCleanNumber = nextNumber;
+        isRollRequested = true;
+        while (!readySpares.isEmpty()) {
+            deleteSpare(readySpares.removeLast());
+        }
+        Segment spare = createSpare(getCurrent().capacity);
+        prepareSpare(spare, () -> fillSegment(spare));
+    }
+
+    boolean hasStaleSegments() {
+        return isStale(usedSegments.getFirst());
+    }
+
+    /** Runs onDone once the deletions so far are durable. */
+    void syncDeletions(Runnable onDone) {
+        runOnWorker(
+                () -> {
+                    directory.sync();
+                    return onDone;
+                },
+                Runnable::run);
+    }
+
+    private boolean isStale(Segment segment) {
+        return segment.number < firstCleanNumber;
+    }
+
+    /** Returns whether the segment that holds the batch sequence, or a later one, is damaged or stale and has a successor. */
+    boolean needsRewriteSince(long sequence) {
+        return listSegmentsSince(sequence).stream()
+                .anyMatch(segment -> segment.isDamaged || (isStale(segment) && !isStale(getCurrent())));
     }
 
     boolean shouldRoll(int batchBytes) {
@@ -170,13 +203,16 @@ final class LogSegments {
     void limitSpares(long maxBytes) {
         maxSpareCount = Math.max(1, maxBytes / fullCapacity);
         while (spareCount > maxSpareCount && readySpares.size() > 1) {
-            Segment spare = readySpares.removeLast();
-            spareCount--;
-            worker.execute(() -> {
-                requireNonNull(spare.file).close();
-                directory.deleteEntry(spare.getName());
-            });
+            deleteSpare(readySpares.removeLast());
         }
+    }
+
+    private void deleteSpare(Segment spare) {
+        spareCount--;
+        worker.execute(() -> {
+            requireNonNull(spare.file).close();
+            directory.deleteEntry(spare.getName());
+        });
     }
 
     /** Returns whether {@link #releaseSegmentsBefore} would release a segment. */
@@ -200,7 +236,7 @@ final class LogSegments {
 
     private void releaseSegment(Segment segment) {
         scrubber.reportRepair(segment.getPath());
-        if (segment.isDamaged || segment.capacity != fullCapacity || spareCount >= maxSpareCount) {
+        if (segment.isDamaged || isStale(segment) || segment.capacity != fullCapacity || spareCount >= maxSpareCount) {
             worker.execute(() -> directory.deleteEntry(segment.getName()));
             return;
         }
@@ -229,7 +265,13 @@ final class LogSegments {
     private void prepareSpare(Segment spare, Runnable preparation) {
         worker.execute(() -> {
             preparation.run();
-            loop.execute(() -> readySpares.add(spare));
+            loop.execute(() -> {
+                if (isStale(spare)) {
+                    deleteSpare(spare);
+                } else {
+                    readySpares.add(spare);
+                }
+            });
         });
     }
 

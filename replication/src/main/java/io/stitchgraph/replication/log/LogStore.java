@@ -188,13 +188,34 @@ public final class LogStore {
         }
         spaceCheckNanos = nowNanos;
         if (diskBudget.getSpareBytes() == 0) {
-            long oldestNeededSequence = unpinSegments();
-            if (segments.hasSegmentBefore(oldestNeededSequence)) {
-                // The records that have made those segments obsolete may not be durable yet.
-                long sequence = writeAheadLog.appendRecord(host);
-                writeAheadLog.runWhenDurable(
-                        sequence, () -> segments.releaseSegmentsBefore(Math.min(oldestNeededSequence, sequence)));
-            }
+            releaseSegments();
+        }
+    }
+
+    /** Starts to replace every segment with one that has only the entries after the groups' checkpoints. */
+    public void expireSegments() {
+        segments.expireSegments();
+    }
+
+    /** Continues {@link #expireSegments}. Once that is complete and durable, a call runs onDone and returns true. */
+    public boolean deleteStaleSegments(Runnable onDone) {
+        if (!segments.hasStaleSegments()) {
+            segments.syncDeletions(onDone);
+            return true;
+        }
+        // Only a batch begins a new segment.
+        writeAheadLog.appendRecord(host);
+        releaseSegments();
+        return false;
+    }
+
+    private void releaseSegments() {
+        long oldestNeededSequence = unpinSegments();
+        if (segments.hasSegmentBefore(oldestNeededSequence)) {
+            // The records that have made those segments obsolete may not be durable yet.
+            long sequence = writeAheadLog.appendRecord(host);
+            writeAheadLog.runWhenDurable(
+                    sequence, () -> segments.releaseSegmentsBefore(Math.min(oldestNeededSequence, sequence)));
         }
     }
 
@@ -220,7 +241,7 @@ public final class LogStore {
             // nothing.
             boolean pinsOlderSegment = log.getOldestNeededSequence() < segments.getCurrent().firstSequence;
             if ((pinsOlderSegment && pinnedBytes > maxPinnedBytes)
-                    || segments.hasDamageSince(log.getOldestNeededSequence())) {
+                    || segments.needsRewriteSince(log.getOldestNeededSequence())) {
                 long liveBytes = log.countBytes(log.getCheckpoint().getIndex(), log.getLastIndex());
                 boolean isCheckpointOverdue = pinnedBytes > 2 * (maxPinnedBytes + liveBytes);
                 if (liveBytes <= Math.min(MAX_CHEAP_REWRITE_BYTES, checkpointBytes / 4) || isCheckpointOverdue) {

@@ -33,12 +33,17 @@ final class CollectionTrigger {
         long byteCount = segment.byteSize();
         CLEANER.register(segment.scope(), () -> trackedBytes.addAndGet(-byteCount));
         bytesSinceCollection += byteCount;
-        if (trackedBytes.addAndGet(byteCount) > thresholdBytes
-                && bytesSinceCollection > intervalBytes
-                && collection.isDone()) {
+        if (trackedBytes.addAndGet(byteCount) > thresholdBytes && bytesSinceCollection > intervalBytes) {
+            startCollection();
+        }
+        return segment;
+    }
+
+    /** Does nothing while a collection is running. */
+    synchronized void startCollection() {
+        if (collection.isDone()) {
             bytesSinceCollection = 0;
             collection = CompletableFuture.runAsync(collector);
         }
-        return segment;
     }
 }

@@ -79,6 +79,11 @@ public final class NativeMemory implements Memory {
     }
 
     @Override
+    public void releaseUnreachable() {
+        collectionTrigger.startCollection();
+    }
+
+    @Override
     public void discard(MemorySegment segment) {
         Libc.adviseWholePages(segment, Libc.MADV_DONTNEED);
     }

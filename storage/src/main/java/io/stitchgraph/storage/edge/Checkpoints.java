@@ -53,6 +53,7 @@ final class Checkpoints {
                         stages,
                         history.marks(),
                         history.removals().listRemovals(),
+                        history.retention(),
                         false)
                 .writeFile(checkpoint, context.manifestName);
     }
@@ -91,7 +92,9 @@ final class Checkpoints {
     private Content openManifest() {
         RunManifest manifest = RunManifest.readFile(checkpoint, context.manifestName);
         var history = new EdgeHistory(
-                manifest.marks(), new RemovalIndex(context.partitioner).withRemovals(manifest.removals()));
+                manifest.marks(),
+                new RemovalIndex(context.partitioner).withRemovals(manifest.removals()),
+                manifest.retention());
         var content = new Content(openRuns(manifest.runs()), new TreeMap<>(), history);
         manifest.runsByStageId()
                 .forEach((stageId, runs) -> content.runsByStageId().put(stageId, openRuns(runs)));

@@ -23,8 +23,29 @@ import org.jspecify.annotations.Nullable;
  * A load brings no marks, so the store may not know its period.
  * So any subset of the runs can be merged, and a removal costs space only for the edges that it may match.
  */
-record EdgeHistory(VersionMarks marks, RemovalIndex removals) {
+record EdgeHistory(VersionMarks marks, RemovalIndex removals, Retention retention) {
     static final long ABSENT = -1;
+
+    EdgeHistory(VersionMarks marks, RemovalIndex removals) {
+        this(marks, removals, Retention.NONE);
+    }
+
+    /**
+     * Drops the versions of storedEntry that no read at oldestVersion or later sees, and returns false if none is left.
+     * storedEntry must have all of its edge's versions up to oldestVersion.
+     */
+    boolean dropHiddenVersions(EdgeView storedEntry, long oldestVersion) {
+        EdgeView entry = omitExcludedVersions(storedEntry);
+        int start = entry == null ? 0 : findFirstIndex(entry, oldestVersion);
+        if (entry == null || start > entry.laterCount) {
+            return false;
+        }
+        int laterCount = entry.laterCount - start;
+        storedEntry.version = entry.getVersion(start);
+        System.arraycopy(entry.laterVersions, start, storedEntry.laterVersions, 0, laterCount);
+        storedEntry.laterCount = laterCount;
+        return true;
+    }
 
     /** Returns the first version since the edge of entry was last absent, or {@link #ABSENT} if readVersion lacks it. */
     long findFirstVersion(EdgeView storedEntry, long readVersion) {

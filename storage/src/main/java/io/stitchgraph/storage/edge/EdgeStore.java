@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -172,8 +173,9 @@ public final class EdgeStore implements AutoCloseable {
      */
     public void addBatch(byte[] array, int offset, int length) {
         requireOpen();
-        readBatch(array, offset, length, /* addsEdges= */ true);
-        content.getRepeatCache().addBatch(array, offset, length);
+        if (readBatch(array, offset, length, /* addsEdges= */ true)) {
+            content.getRepeatCache().addBatch(array, offset, length);
+        }
     }
 
     /**
@@ -206,6 +208,36 @@ public final class EdgeStore implements AutoCloseable {
         requireLoaded();
         requireRemovable();
         content.addRemoval(removal);
+    }
+
+    /**
+     * Starts to drop the entries that no read at oldestVersion or later sees, and then the rules that hid them. Returns
+     * true once that is done. The owner repeats the call, also after a restore. It must have added all edges, loads and
+     * removals up to oldestVersion, and the store ignores their repeats from then on.
+     */
+    public boolean dropHiddenEntries(long oldestVersion) {
+        requireRemovable();
+        return isReadable() && content.dropHiddenEntries(oldestVersion);
+    }
+
+    /** Returns the first version that {@link #dropHiddenEntries} has left intact, or 0. */
+    public long getOldestVersion() {
+        return content.getHistory().retention().startedVersion();
+    }
+
+    /**
+     * Rewrites the files without the entries that isDropped accepts, given their source and lowest version, on a worker.
+     * onDone runs unless the store is restored, damaged or closed first, or this method is called again.
+     */
+    public void dropEntries(BiPredicate<byte[], Long> isDropped, Runnable onDone) {
+        requireLoaded();
+        content.startPurge(
+                /* needsPlainMerge= */ false,
+                () -> {},
+                entry -> !isDropped.test(
+                        Arrays.copyOfRange(entry.array, entry.sourceOffset, entry.sourceOffset + entry.sourceLength),
+                        entry.version),
+                () -> context.loop.execute(onDone));
     }
 
     /** Returns whether an added removal would hide an edge that was written only at its version. */
@@ -645,12 +677,14 @@ public final class EdgeStore implements AutoCloseable {
         return List.copyOf(keys);
     }
 
-    /** A marker states what the root has committed, so it holds even if its batch is never logged. */
-    private void readBatch(byte[] array, int offset, int length, boolean addsEdges) {
+    /** A marker states what the root has committed, so it holds even if its batch is never logged. Returns false if the store ignores some of the edges. */
+    private boolean readBatch(byte[] array, int offset, int length, boolean addsEdges) {
         requireRemovable();
+        boolean[] hasSettledEdges = {false};
         EdgeBatch.readBatch(array, offset, length, new EdgeBatch.Visitor() {
             @Override
             public void addEdges(long version, byte[] records, int groupOffset, int groupLength) {
+                hasSettledEdges[0] |= content.isSettled(version);
                 if (addsEdges) {
                     content.addEdges(version, records, groupOffset, groupLength, /* isSearched= */ true);
                 }
@@ -671,6 +705,7 @@ public final class EdgeStore implements AutoCloseable {
                 content.updateMarks(marks -> marks.withExpiry(periodVersion));
             }
         });
+        return !hasSettledEdges[0];
     }
 
     private void requireRemovable() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class MergeJob {
 
     // These belong to the worker while a step is pending.
     private final BitSet omittedIndexes;
+    private final Predicate<EdgeView> filter;
     private int edgeIndex;
     private List<Chunk> chunks;
     private List<FileRun> inputs;
@@ -45,7 +47,10 @@ final class MergeJob {
     private @Nullable MergeIterator edges;
     private @Nullable EdgeView nextEdge;
 
-    /** @param omittedIndexes indexes of distinct edges that are not written; at least one edge must remain */
+    /**
+     * @param omittedIndexes indexes of distinct edges that are not written
+     * @param filter as for a {@link Purge}
+     */
     MergeJob(
             StoreContext context,
             TaskScope scope,
@@ -54,7 +59,9 @@ final class MergeJob {
             List<Chunk> chunks,
             BitSet omittedIndexes,
             List<FileRun> inputs,
+            Predicate<EdgeView> filter,
             Listener listener) {
+        this.filter = filter;
         this.context = context;
         this.scope = scope;
         this.content = content;
@@ -115,6 +122,13 @@ final class MergeJob {
         if (isCancelled) {
             return;
         }
+        if (completeFile == null && nextEdge == null && writer == null) {
+            // The filter has left no edge.
+            List<RunFile> replacedFiles = FileRun.listFiles(remainingInputs);
+            remainingInputs = List.of();
+            listener.handleProgress(this, replacedFiles, /* isDone= */ true);
+            return;
+        }
         if (completeFile == null) {
             scheduleStep();
             return;
@@ -143,6 +157,9 @@ final class MergeJob {
             edges = MergeIterator.openRuns(runs, INPUT_BUFFER_BYTES);
             nextEdge = readNextEdge();
         }
+        if (writer == null && nextEdge == null) {
+            return null;
+        }
         if (writer == null) {
             file = context.workDirectory.openFile(fileName);
             writer = new RunWriter(
@@ -162,6 +179,9 @@ final class MergeJob {
     private @Nullable EdgeView readNextEdge() {
         EdgeView edge = requireNonNull(edges).readNextEdge();
         while (edgeIndex < omittedIndexes.length() && omittedIndexes.get(edgeIndex++)) {
+            edge = edges.readNextEdge();
+        }
+        while (edge != null && !filter.test(edge)) {
             edge = edges.readNextEdge();
         }
         if (edge != null) {

@@ -105,6 +105,7 @@ final class MergeScheduler {
 
     private void scheduleFullMerge(long maxExtraBytes) {
         Merge merge = mergesByTier.get(FULL_MERGE);
+        Purge purge = content.findPurge(owner);
         if (content.isPinnedByReader()) {
             if (merge != null) {
                 cancelMerge(FULL_MERGE);
@@ -115,10 +116,14 @@ final class MergeScheduler {
                 isFullMergePaused = false;
                 merge.job().writeNextFile();
             }
-        } else if (!policy.isFullMergeDue(listUnmergedRuns(), owner.isIdle())) {
+        } else if (purge != null && listRuns().isEmpty()) {
+            content.finishPurgeMerge(purge);
+            releasePermit();
+            scheduleSoon.run();
+        } else if (purge == null && !policy.isFullMergeDue(listUnmergedRuns(), owner.isIdle())) {
             releasePermit();
         } else if (policy.estimateExtraBytes(listRuns(), content.getRunBytes()) > maxExtraBytes
-                || isFullMergeDeferred()) {
+                || (purge == null && isFullMergeDeferred())) {
             postponeFullMerge();
         } else if (permitRequest == null) {
             permitRequest = new PermitRequest();
@@ -170,6 +175,7 @@ final class MergeScheduler {
                                 || context.mergeBudget.hasAdditionAfter(
                                         context.loop.getNanoTime() - RunSet.PACING_NANOS))
                         && owner.hasSmallBacklog());
+        Purge purge = tier == FULL_MERGE ? content.findPurge(owner) : null;
         var job = new MergeJob(
                 context,
                 scope,
@@ -178,9 +184,13 @@ final class MergeScheduler {
                 List.of(),
                 new BitSet(),
                 inputs,
+                purge == null ? _ -> true : purge.getFilter(),
                 (progressedJob, replacedFiles, isDone) -> {
                     if (isDone) {
                         removeMerge(tier);
+                        if (purge != null) {
+                            content.finishPurgeMerge(purge);
+                        }
                     } else if (tier == FULL_MERGE) {
                         isFullMergePaused = true;
                     } else {

@@ -73,6 +73,32 @@ final class RemovalIndex {
         return index;
     }
 
+    /**
+     * Returns an index without the rules up to version, which must be that of a removal. Those that undo a load stay,
+     * because the load's version does not count for later rules either.
+     */
+    RemovalIndex withoutRulesThrough(long version) {
+        List<Removal> kept = new ArrayList<>();
+        for (Removal removal : removals) {
+            List<RemovalRule> rules = removal.rules().stream()
+                    .filter(rule -> removal.version() > version || rule instanceof RemovalRule.Load)
+                    .toList();
+            if (removal.version() >= version || !rules.isEmpty()) {
+                kept.add(new Removal(removal.version(), rules));
+            }
+        }
+        return new RemovalIndex(partitioner).withRemovals(kept);
+    }
+
+    /** Returns the version of the last removal up to maxVersion that this index has, or 0. */
+    long findLastVersion(long maxVersion) {
+        return removals.reversed().stream()
+                .mapToLong(Removal::version)
+                .filter(version -> version <= maxVersion)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** The list must not be modified. */
     List<Removal> listRemovals() {
         return removals;

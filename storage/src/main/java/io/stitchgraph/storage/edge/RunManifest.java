@@ -13,17 +13,18 @@ import java.util.TreeMap;
  * The file that lists an edge store's runs in a checkpoint. Calls block.
  *
  * <pre>
- * manifest = runs stageCount:varint (stageId:varint runs)* marks:VersionMarks list of Removal
+ * manifest = runs stageCount:varint (stageId:varint runs)* marks:VersionMarks list of Removal, Retention
  * runs     = list of (versionOffset:varint list of RunFile.Descriptor)
  * </pre>
  *
- * Format 2 has neither marks nor removals.
+ * Format 2 ends before the marks.
  */
 record RunManifest(
         List<RunEntry> runs,
         SortedMap<Long, List<RunEntry>> runsByStageId,
         VersionMarks marks,
         List<Removal> removals,
+        Retention retention,
         boolean isLegacy) {
     /** A manifest of release 0.3.0 is a list of files, each of which is a run. */
     private static final int LEGACY_FORMAT_VERSION = 1;
@@ -49,7 +50,12 @@ record RunManifest(
         ByteReader reader = content.reader();
         if (content.formatVersion() == LEGACY_FORMAT_VERSION) {
             return new RunManifest(
-                    reader.readList(RunEntry::decodeLegacy), new TreeMap<>(), VersionMarks.EMPTY, List.of(), true);
+                    reader.readList(RunEntry::decodeLegacy),
+                    new TreeMap<>(),
+                    VersionMarks.EMPTY,
+                    List.of(),
+                    Retention.NONE,
+                    true);
         }
         List<RunEntry> runs = reader.readList(RunEntry::decode);
         SortedMap<Long, List<RunEntry>> runsByStageId = new TreeMap<>();
@@ -58,12 +64,17 @@ record RunManifest(
         }
         return content.formatVersion() > 2
                 ? new RunManifest(
-                        runs, runsByStageId, VersionMarks.decode(reader), reader.readList(Removal::decode), false)
-                : new RunManifest(runs, runsByStageId, VersionMarks.EMPTY, List.of(), false);
+                        runs,
+                        runsByStageId,
+                        VersionMarks.decode(reader),
+                        reader.readList(Removal::decode),
+                        Retention.decode(reader),
+                        false)
+                : new RunManifest(runs, runsByStageId, VersionMarks.EMPTY, List.of(), Retention.NONE, false);
     }
 
     RunManifest withMarks(VersionMarks addedMarks) {
-        return new RunManifest(runs, runsByStageId, marks.mergeWith(addedMarks), removals, isLegacy);
+        return new RunManifest(runs, runsByStageId, marks.mergeWith(addedMarks), removals, retention, isLegacy);
     }
 
     /** Writes the current format, and returns the file's checksums. */
@@ -74,6 +85,7 @@ record RunManifest(
                     (stageId, stageRuns) -> writer.writeVarint(stageId).writeList(stageRuns, RunEntry::encode));
             marks.encode(writer);
             writer.writeList(removals, Removal::encode);
+            retention.encode(writer);
         });
     }
 }

@@ -86,6 +86,9 @@ public final class RunRepairer implements CheckpointRepairer {
                         .writeString(loss.manifestName())
                         .writeLong(loss.range().minKey())
                         .writeLong(loss.range().maxKey())
+                        .writeVarint(requireNonNull(manifestsByName.get(loss.manifestName()))
+                                .retention()
+                                .finishedVersion())
                         .toByteArray();
     }
 
@@ -127,6 +130,12 @@ public final class RunRepairer implements CheckpointRepairer {
                     "a checkpoint with a stage or of release 0.3.0 may lack the requested edges");
         }
         var range = new KeyRange(reader.readLong(), reader.readLong());
+        // Entries fit only the rules that they were stored with.
+        long finishedVersion = reader.readVarint();
+        if (!manifest.retention().equals(new Retention(finishedVersion, finishedVersion))) {
+            throw new CorruptDataException(
+                    manifest.retention() + " does not match the requester's finishedVersion=" + finishedVersion);
+        }
         return RangePage.readPage(
                 checkpoint, manifest, range, STEPS_PER_PAGE * limits.stepBytes(), partitioner, memory);
     }
@@ -162,7 +171,13 @@ public final class RunRepairer implements CheckpointRepairer {
         runs.add(new RunEntry(0, fetchedFiles));
         manifestsByName.put(
                 manifestName,
-                new RunManifest(runs, manifest.runsByStageId(), manifest.marks(), manifest.removals(), false));
+                new RunManifest(
+                        runs,
+                        manifest.runsByStageId(),
+                        manifest.marks(),
+                        manifest.removals(),
+                        manifest.retention(),
+                        false));
     }
 
     /** Corrects inverted bits in the files of run, and returns the names of those that are still damaged or missing. */

@@ -195,7 +195,10 @@ final class RunSet {
         if (limitBytes > flushedBytes) {
             startFlush(limitBytes);
         } else if (limitBytes == NO_FLUSH_LIMIT
-                && (isIdle || isCommitted || addedBytes - flushedBytes >= context.limits.flushBytes())) {
+                && (isIdle
+                        || isCommitted
+                        || content.awaitsFlush(this)
+                        || addedBytes - flushedBytes >= context.limits.flushBytes())) {
             startFlush(addedBytes);
         }
     }
@@ -251,7 +254,7 @@ final class RunSet {
                 content.handleChange(List.of());
             }
         };
-        flush = new MergeJob(context, scope, content, pacer, inputs, repeatIndexes, List.of(), listener);
+        flush = new MergeJob(context, scope, content, pacer, inputs, repeatIndexes, List.of(), _ -> true, listener);
         flush.writeNextFile();
     }
 

@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of an edge store from one restore to the next: its readable edges, its stages, and the checkpoints and
@@ -52,6 +54,7 @@ final class StoreContent {
 
     private Set<RunFile> checkpointFiles = Set.of();
     private List<FileRun> readableRuns = List.of();
+    private @Nullable Purge purge;
     private long runBytes;
     private long indexBytes;
     private long pinnedBytes;
@@ -78,7 +81,8 @@ final class StoreContent {
     void loadRuns(Checkpoints.Content restored) {
         history = new EdgeHistory(
                 history.marks().mergeWith(restored.history().marks()),
-                restored.history().removals());
+                restored.history().removals(),
+                restored.history().retention());
         isLoaded = true;
         mainSet.addRuns(restored.runs());
         restored.runsByStageId().forEach((stageId, runs) -> openStage(stageId).addRuns(runs));
@@ -104,14 +108,76 @@ final class StoreContent {
     }
 
     void updateMarks(UnaryOperator<VersionMarks> update) {
-        history = new EdgeHistory(update.apply(history.marks()), history.removals());
+        history = new EdgeHistory(update.apply(history.marks()), history.removals(), history.retention());
     }
 
     void addRemoval(Removal removal) {
         neighborhoodCache.dropTable();
         history = new EdgeHistory(
                 history.marks().withRemoval(removal.version()),
-                history.removals().withRemovals(List.of(removal)));
+                history.removals().withRemovals(List.of(removal)),
+                history.retention());
+    }
+
+    /** Returns whether the files had every addition of version when they began to drop entries, which a repeat must not bring back. */
+    boolean isSettled(long version) {
+        return version <= history.retention().startedVersion()
+                && history.retention().startedVersion() > 0;
+    }
+
+    /** Starts to drop what the removals up to oldestVersion hide, unless a purge is running. Returns true once that is done. */
+    boolean dropHiddenEntries(long oldestVersion) {
+        long version = Math.max(
+                history.removals().findLastVersion(oldestVersion),
+                history.retention().startedVersion());
+        long finishedVersion = history.retention().finishedVersion();
+        if (version > finishedVersion && purge == null) {
+            EdgeHistory rules = history;
+            // A merge may stop where one input file still has a later version of an entry, which a range would not
+            // hide.
+            boolean hasRange = rules.removals().listVersionRules().stream()
+                    .anyMatch(rule -> rule.version() <= version && rule.rule() instanceof RemovalRule.VersionRange);
+            startPurge(
+                    hasRange,
+                    () -> history = new EdgeHistory(
+                            history.marks(), history.removals(), new Retention(version, finishedVersion)),
+                    entry -> rules.dropHiddenVersions(entry, version),
+                    () -> dropRules(version));
+        }
+        return version <= finishedVersion;
+    }
+
+    private void dropRules(long version) {
+        history = new EdgeHistory(
+                history.marks(), history.removals().withoutRulesThrough(version), new Retention(version, version));
+        // Only those rules showed that a cached entry is gone.
+        repeatCache.dropTable();
+        neighborhoodCache.dropTable();
+    }
+
+    /** Takes the parameters of a {@link Purge}, and replaces an unfinished one. */
+    void startPurge(boolean needsPlainMerge, Runnable onStart, Predicate<EdgeView> filter, Runnable onDone) {
+        purge = new Purge(mainSet.getAddedBytes(), needsPlainMerge, onStart, filter, onDone);
+        mainSet.sealTail();
+        handleChange(List.of());
+    }
+
+    /** Returns the purge that waits for a full merge of set, or null. */
+    @Nullable
+    Purge findPurge(RunSet set) {
+        return purge != null && purge.isStarted() && !set.isStage() ? purge : null;
+    }
+
+    boolean awaitsFlush(RunSet set) {
+        return purge != null && !set.isStage() && set.getFlushedBytes() < purge.flushBytes;
+    }
+
+    /** Called when a full merge ends that has begun with the filter of mergedPurge. */
+    @SuppressWarnings("ReferenceEquality") // A replaced purge is another object.
+    void finishPurgeMerge(Purge mergedPurge) {
+        if (purge == mergedPurge && mergedPurge.finishMerge()) {
+            purge = null;
+        }
     }
 
     /** Applies the store's {@link MergeRule} to entry. Thread-safe. */
@@ -200,8 +266,10 @@ final class StoreContent {
     }
 
     void addEdges(long version, byte[] array, int offset, int length, boolean isSearched) {
-        mainSet.addEdges(version, array, offset, length, isSearched);
-        neighborhoodCache.markEdges(version, array, offset, length);
+        if (!isSettled(version)) {
+            mainSet.addEdges(version, array, offset, length, isSearched);
+            neighborhoodCache.markEdges(version, array, offset, length);
+        }
     }
 
     void addStagedEdges(long stageId, byte[] array, int offset, int length) {
@@ -214,6 +282,9 @@ final class StoreContent {
 
     void commitStage(long stageId, long version) {
         updateMarks(marks -> marks.withLoad(version));
+        if (isSettled(version)) {
+            dropStage(stageId);
+        }
         RunSet stage = setsByStageId.remove(stageId);
         if (stage != null) {
             neighborhoodCache.dropTable();
@@ -281,6 +352,9 @@ final class StoreContent {
                 committedSets.remove(set);
                 mainSet.addRuns(set.listRuns());
             }
+        }
+        if (purge != null && !purge.isStarted() && committedSets.isEmpty() && !awaitsFlush(mainSet)) {
+            purge.start();
         }
         List<FileRun> runs = mainSet.listRuns();
         committedSets.forEach(set -> runs.addAll(set.listRuns()));

@@ -13,8 +13,28 @@ final class ChecksumIndex {
     private static final int INTERVAL_BYTES = 256 << 10;
 
     private final NavigableMap<Long, HistoryChecksum> checksumsByVersion = new TreeMap<>();
-    private HistoryChecksum last = HistoryChecksum.EMPTY;
+    private HistoryChecksum base;
+    private HistoryChecksum last;
     private long unindexedBytes;
+
+    ChecksumIndex() {
+        this(HistoryChecksum.EMPTY);
+    }
+
+    /** base is the checksum of the blocks that the history no longer has. */
+    ChecksumIndex(HistoryChecksum base) {
+        this.base = base;
+        last = base;
+    }
+
+    HistoryChecksum getBase() {
+        return base;
+    }
+
+    /** Follows {@link #decodeChecksums}. */
+    void setBase(HistoryChecksum decodedBase) {
+        base = decodedBase;
+    }
 
     /** Returns the checksum of the longest prefix that has been added. */
     HistoryChecksum getLast() {
@@ -27,7 +47,7 @@ final class ChecksumIndex {
             return last;
         }
         Map.Entry<Long, HistoryChecksum> entry = checksumsByVersion.floorEntry(version);
-        return entry == null ? HistoryChecksum.EMPTY : entry.getValue();
+        return entry == null ? base : entry.getValue();
     }
 
     /** Returns the oldest known checksum that covers version, which must not exceed that of {@link #getLast}. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each {@link HistoryBatch} names the range of versions that it holds, so it is usable wherever it is and whatever
  * precedes it. Damage therefore costs only the batches that it hits. Their range becomes a {@link Gap}, which is repaired
- * by appending those blocks again. No intact batch is ever overwritten or cut off.
+ * by appending those blocks again. No intact batch is ever overwritten or cut off. Retention replaces the file with a {@link Suffix}, which begins after a <em>base</em>.
  */
 public final class DeltaHistory implements AutoCloseable {
     public static final String FILE_NAME = "deltas";
@@ -47,8 +47,8 @@ public final class DeltaHistory implements AutoCloseable {
 
     private final Directory directory;
     private final HistoryBatch.Codec codec;
-    private final ExtentIndex index = new ExtentIndex();
-    private final ChecksumIndex checksums = new ChecksumIndex();
+    private ExtentIndex index = new ExtentIndex();
+    private ChecksumIndex checksums = new ChecksumIndex();
 
     /** The extents that a read error has removed from the index. Unlike other bytes outside it, they are known to be of this history. */
     private final Set<Extent> unreadExtents = new LinkedHashSet<>();
@@ -83,7 +83,83 @@ public final class DeltaHistory implements AutoCloseable {
      * @throws IllegalStateException if an intact batch has another format version
      */
     public static DeltaHistory open(Directory directory, long binding, Consumer<DeltaBlock> replay) {
-        return new DeltaHistory(directory, FILE_NAME, binding).recover(0, replay);
+        return open(directory, binding, HistoryChecksum.EMPTY, replay);
+    }
+
+    /** Like the other overload, for a history that begins after the blocks whose checksum is base. */
+    public static DeltaHistory open(
+            Directory directory, long binding, HistoryChecksum base, Consumer<DeltaBlock> replay) {
+        var history = new DeltaHistory(directory, FILE_NAME, binding);
+        history.checksums = new ChecksumIndex(base);
+        return history.recover(base.lastVersion(), replay);
+    }
+
+    /** A copy of the blocks after a base, in a file of its own until {@link #replaceFile}. */
+    public final class Suffix {
+        private final DeltaHistory copy;
+        private final String fileName;
+
+        /** Every block up to this version has been copied, or is in a gap. */
+        private long copiedVersion;
+
+        private Suffix(String fileName, HistoryChecksum base) {
+            this.fileName = fileName;
+            directory.deleteEntry(fileName);
+            copy = new DeltaHistory(directory, fileName, codec.binding());
+            copy.checksums = new ChecksumIndex(base);
+            copiedVersion = base.lastVersion();
+        }
+
+        /** Copies and syncs about maxBytes. Returns true if the copy has all that the history has now. */
+        public boolean copyBlocks(int maxBytes) {
+            Extent next = index.findNextExtent(copiedVersion);
+            if (next != null) {
+                copiedVersion = Math.max(copiedVersion, next.afterVersion());
+                List<DeltaBlock> blocks = readBlocksAfter(copiedVersion, maxBytes);
+                copy.storeBlocks(copiedVersion, blocks);
+                copiedVersion =
+                        blocks.isEmpty() ? copiedVersion : blocks.getLast().version();
+            }
+            return index.findNextExtent(copiedVersion) == null;
+        }
+
+        public long getLastVersion() {
+            return copy.getLastVersion();
+        }
+
+        /** Makes the copy this history's file, durably. A file with a read error may have more than the copy, and is kept as rejected. */
+        public void replaceFile() {
+            file.close();
+            if (hasReadError && directory.listNames().contains(FILE_NAME)) {
+                directory.replaceFile(FILE_NAME, REJECTED_FILE_NAME);
+            }
+            directory.replaceFile(fileName, FILE_NAME);
+            file = copy.file;
+            index = copy.index;
+            checksums = copy.checksums;
+            unreadExtents.clear();
+            fileBytes = copy.fileBytes;
+            suspectBytes = 0;
+            lastBatchPosition = copy.lastBatchPosition;
+            lastBlock = copy.lastBlock;
+            gaps = copy.gaps;
+            correctedBlocks = List.of();
+            hasOnlyTornGaps = false;
+            hasReadError = false;
+        }
+
+        public void close() {
+            copy.close();
+        }
+    }
+
+    public Suffix createSuffix(String fileName, HistoryChecksum base) {
+        return new Suffix(fileName, base);
+    }
+
+    /** Returns the version after which this history begins. */
+    public long getBaseVersion() {
+        return checksums.getBase().lastVersion();
     }
 
     /**
@@ -154,9 +230,9 @@ public final class DeltaHistory implements AutoCloseable {
         return lastBlock;
     }
 
-    /** Returns the version of {@link #getLastBlock}, or 0. */
+    /** Returns the version of {@link #getLastBlock}, or else that of the base. */
     public long getLastVersion() {
-        return lastBlock == null ? 0 : lastBlock.version();
+        return lastBlock == null ? getBaseVersion() : lastBlock.version();
     }
 
     /** Returns the checksum of the longest prefix for which {@link #computeChecksum} reads nothing. */
@@ -166,7 +242,7 @@ public final class DeltaHistory implements AutoCloseable {
 
     /** Returns the checksum of the stored blocks up to version, or null if that needs blocks of a gap. */
     public @Nullable HistoryChecksum computeChecksum(long version) {
-        return extendChecksum(checksums.findFloor(version), version);
+        return version < getBaseVersion() ? null : extendChecksum(checksums.findFloor(version), version);
     }
 
     private @Nullable HistoryChecksum extendChecksum(HistoryChecksum prefix, long version) {
@@ -248,6 +324,14 @@ public final class DeltaHistory implements AutoCloseable {
             }
             previousVersion = block.version();
         }
+        if (afterVersion < getBaseVersion()) {
+            storeBlocks(
+                    getBaseVersion(),
+                    blocks.stream()
+                            .filter(block -> block.version() > getBaseVersion())
+                            .toList());
+            return;
+        }
         boolean changesGaps = !gaps.isEmpty() || afterVersion > getLastVersion();
         long previousFileBytes = fileBytes;
         writeBlocks(afterVersion, blocks);
@@ -255,7 +339,7 @@ public final class DeltaHistory implements AutoCloseable {
             file.sync();
         }
         if (changesGaps) {
-            gaps = index.listGaps(getLastVersion());
+            gaps = index.listGaps(getBaseVersion(), getLastVersion());
         }
         if (!correctedBlocks.isEmpty()) {
             updateCorrectedBlocks(List.of());
@@ -363,7 +447,7 @@ public final class DeltaHistory implements AutoCloseable {
                 index.decodeExtents(new ByteReader(previousExtents.toByteArray()));
             }
         }
-        gaps = index.listGaps(getLastVersion());
+        gaps = index.listGaps(getBaseVersion(), getLastVersion());
         updateCorrectedBlocks(List.of());
     }
 
@@ -380,6 +464,9 @@ public final class DeltaHistory implements AutoCloseable {
                 .writeVarint(getLastVersion());
         index.encode(state);
         checksums.encode(state);
+        if (getBaseVersion() > 0) {
+            state.writeVarint(getBaseVersion()).writeLong(checksums.getBase().value());
+        }
         return state;
     }
 
@@ -391,6 +478,9 @@ public final class DeltaHistory implements AutoCloseable {
         // A snapshot of format version 1 ends here.
         if (state.hasRemaining()) {
             checksums.decodeChecksums(state);
+        }
+        if (state.hasRemaining()) {
+            checksums.setBase(new HistoryChecksum(state.readVarint(), state.readLong()));
         }
         long endPosition = codec.readBatch(new ReadBuffer(file, file.getSize(), 0), lastBatchPosition)
                 .endPosition();
@@ -442,7 +532,7 @@ public final class DeltaHistory implements AutoCloseable {
         replayIndexedBlocks(replayBlock);
         // This reads only what follows a repaired gap, or what a snapshot without checksums has skipped.
         computeChecksum(getLastVersion());
-        gaps = index.listGaps(getLastVersion());
+        gaps = index.listGaps(getBaseVersion(), getLastVersion());
         hasOnlyTornGaps = !gaps.isEmpty() && scan.isTornGap(gaps.getFirst());
         updateCorrectedBlocks(scan.getCorrectedBatches());
     }
@@ -546,7 +636,7 @@ public final class DeltaHistory implements AutoCloseable {
                 .filter(batch -> batch.getLastVersion() > extent.afterVersion()
                         && batch.previousVersion() < extent.lastVersion())
                 .forEach(this::addBatch);
-        gaps = index.listGaps(getLastVersion());
+        gaps = index.listGaps(getBaseVersion(), getLastVersion());
         hasOnlyTornGaps = false;
         updateCorrectedBlocks(scan.getCorrectedBatches());
         // The name may now belong to another file, which is where the repair must go.

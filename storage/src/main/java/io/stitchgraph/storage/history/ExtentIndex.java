@@ -76,15 +76,15 @@ final class ExtentIndex {
         extents.remove(extent.afterVersion());
     }
 
-    /** Returns the ranges up to lastVersion that no extent holds, in order. */
-    List<Gap> listGaps(long lastVersion) {
+    /** Returns the ranges from baseVersion to lastVersion that no extent holds, in order. */
+    List<Gap> listGaps(long baseVersion, long lastVersion) {
         List<Gap> gaps = new ArrayList<>();
-        long version = 0;
+        long version = baseVersion;
         for (Extent extent : extents.values()) {
             if (extent.afterVersion() > version) {
                 gaps.add(new Gap(version, extent.afterVersion()));
             }
-            version = extent.lastVersion();
+            version = Math.max(version, extent.lastVersion());
         }
         if (lastVersion > version) {
             gaps.add(new Gap(version, lastVersion));

@@ -71,6 +71,11 @@ public final class BanWrite extends Request<BanResult> {
                         | 1;
     }
 
+    @Override
+    protected boolean selectsVersion() {
+        return basedOnVersion.isEmpty();
+    }
+
     /** basedOnVersion is checked by a pinned read that reads nothing. */
     @Override
     public void start() {

@@ -160,6 +160,7 @@ public final class Dispatcher implements GroupCaller {
             }
             case NOT_SERVING ->
                 handleRefusal(pending, senderId, pending.isForLeader ? Replica.NO_LEADER : findNextHost(pending));
+            case VERSION_EXPIRED -> failCall(pending, ErrorCode.VERSION_EXPIRED, Request.EXPIRED_MESSAGE);
             case OVERLOADED ->
                 failCall(pending, ErrorCode.RESOURCE_EXHAUSTED, describeGroup(groupId) + " is overloaded");
             case ROOT_UNAVAILABLE -> failCall(pending, ErrorCode.UNAVAILABLE, describeUnavailable(Placement.ROOT));

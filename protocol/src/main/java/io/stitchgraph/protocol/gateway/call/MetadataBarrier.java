@@ -77,13 +77,14 @@ public final class MetadataBarrier {
         }
     }
 
-    /** The metadata must cover version. Only a version below the metadata's own needs a search. */
+    /** Returns true if version is in a gap or before the oldest one. The metadata must cover version. Only a version below the metadata's own needs a search. */
     public boolean isSkipped(long version) {
-        return version
-                        < Math.max(
-                                view.getMetadata().version(),
-                                view.getRecoveryEpochs().getId())
-                && findGap(version) != null;
+        return version < view.getOldestVersion()
+                || (version
+                                < Math.max(
+                                        view.getMetadata().version(),
+                                        view.getRecoveryEpochs().getId())
+                        && findGap(version) != null);
     }
 
     /** Metadata from before a gap covers the versions that the gap withholds. The history arrives with the first frame. */

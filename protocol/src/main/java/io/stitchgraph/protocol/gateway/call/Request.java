@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's request from admission until its callback has run. Owned by the event loop. */
 public abstract class Request<T> {
+    /** A replica has refused a version that this gateway had found readable. */
+    public static final String EXPIRED_MESSAGE = "retention has deleted the version that this request reads";
+
     private final Callback<T> callback;
     private @Nullable Admission admission;
     private int admissionSlot;
@@ -95,8 +98,14 @@ public abstract class Request<T> {
 
     public final void fail(ErrorCode code, String message) {
         if (markDone()) {
-            callback.handleFailure(code, message);
+            callback.handleFailure(
+                    message.equals(EXPIRED_MESSAGE) && selectsVersion() ? ErrorCode.UNAVAILABLE : code, message);
         }
+    }
+
+    /** Returns true if the client has not named the version that this request reads, so that a repeat would read a later one. */
+    protected boolean selectsVersion() {
+        return false;
     }
 
     private boolean markDone() {

@@ -5,10 +5,12 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.SummaryReference;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Dispatcher;
 import io.stitchgraph.protocol.gateway.call.ItemBatch;
+import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
@@ -79,7 +81,12 @@ public final class Lookups {
                 Listener listener = owners.get(item);
                 boolean isNeeded = !listener.getRequest().isDone();
                 if (isSummary) {
-                    Summary summary = reader.readBoolean() ? Summary.decode(reader) : null;
+                    int marker = reader.readByte();
+                    if (marker == GroupRequest.Lookup.EXPIRED_SUMMARY) {
+                        listener.getRequest().fail(ErrorCode.VERSION_EXPIRED, Request.EXPIRED_MESSAGE);
+                        continue;
+                    }
+                    Summary summary = marker != 0 ? Summary.decode(reader) : null;
                     SummaryReference reference =
                             summary == null && reader.readBoolean() ? SummaryReference.decode(reader) : null;
                     if (isNeeded && reference != null && !isLatest) {
@@ -94,6 +101,10 @@ public final class Lookups {
                     }
                 } else {
                     long node = reader.readVarint();
+                    if (node == GroupRequest.Lookup.EXPIRED_NODE) {
+                        listener.getRequest().fail(ErrorCode.VERSION_EXPIRED, Request.EXPIRED_MESSAGE);
+                        continue;
+                    }
                     Summary summary = (node & 2) != 0 ? Summary.decode(reader) : null;
                     if (isNeeded && summary != null) {
                         listener.handleEarlySummary(indexes.getInt(item), node >>> 2, summary, version);

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.gateway.read;
 
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.call.SlicedRequest;
@@ -39,7 +40,13 @@ public final class ComponentReads {
                             earlier == null
                                     ? firstMode
                                     : new ReadMode.Pinned(earlier.stamp().version()),
-                            onResult);
+                            earlier == null || mode instanceof ReadMode.Pinned
+                                    ? onResult
+                                    : Callback.create(
+                                            onResult::handleSuccess,
+                                            (code, message) -> onResult.handleFailure(
+                                                    code == ErrorCode.VERSION_EXPIRED ? ErrorCode.UNAVAILABLE : code,
+                                                    message)));
                 },
                 (earlier, later) -> new Components(
                         Stream.concat(earlier.nodes().stream(), later.nodes().stream())

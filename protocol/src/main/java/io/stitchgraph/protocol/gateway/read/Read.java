@@ -49,6 +49,11 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         this.body = body;
     }
 
+    @Override
+    protected boolean selectsVersion() {
+        return !(mode instanceof ReadMode.Pinned);
+    }
+
     /** For a read that only selects or checks a version, and shows nothing of the graph. A standby answers it too. */
     Read<T> allowDuringRestore() {
         isRefusedDuringRestore = false;
@@ -137,6 +142,7 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     /** Returns whether this read is stale, and confirmation is younger than percent of its maxLagMillis. */
     private boolean isWithinLag(ReadVersions.Confirmation confirmation, int percent) {
         return mode instanceof ReadMode.Stale(long maxLagMillis)
+                && confirmation.version() >= services.context().view().getOldestVersion()
                 && services.context().getNanoTime() - confirmation.sentNanos()
                         < maxLagMillis * MILLISECOND * percent / 100;
     }
@@ -156,7 +162,7 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
             return;
         }
         if (services.metadataBarrier().isSkipped(version)) {
-            // A restore has ended since the version was selected.
+            // A restore has ended since the version was selected, or a retention has begun.
             if (mode instanceof ReadMode.Stale) {
                 confirmVersion();
             } else {

@@ -81,7 +81,7 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
 
             @Override
             public void handleFailure(ErrorCode code, String message) {
-                boolean isVersionSkipped = code == ErrorCode.INVALID_ARGUMENT
+                boolean isVersionSkipped = (code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.VERSION_EXPIRED)
                         && mode instanceof ReadMode.Stale
                         && attemptMode instanceof ReadMode.Pinned;
                 if (isVersionSkipped) {

@@ -64,6 +64,11 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         }
 
         @Override
+        protected boolean selectsVersion() {
+            return true;
+        }
+
+        @Override
         public void start() {
             if (components != null && components.nodes().get(position).banned()) {
                 completeWithNote(GraphPath.createWithoutEdges(checkKeys.get(position)));

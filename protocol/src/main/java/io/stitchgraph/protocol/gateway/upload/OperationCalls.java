@@ -223,6 +223,36 @@ public final class OperationCalls implements OperationService, RootCaller {
     }
 
     @Override
+    public void startRetention(
+            String requestId, long oldestVersion, long timeoutMillis, Callback<OperationStatus> callback) {
+        LongSupplier remainingMillis = startTimeout(timeoutMillis);
+        Runnable start = () -> startOperation(
+                new OperationChange.Start(createDefinition(OperationKind.RETENTION, requestId, oldestVersion, 0), null),
+                remainingMillis.getAsLong(),
+                callback,
+                status -> {
+                    if (status.record().definition().version() == oldestVersion) {
+                        callback.handleSuccess(status);
+                    } else {
+                        refuseReusedId(status, callback);
+                    }
+                });
+        // A pinned read refuses a version that is in the future or was skipped.
+        Callback<Components> onVersion = Callback.create(_ -> start.run(), (code, message) -> {
+            if (code == ErrorCode.VERSION_EXPIRED) {
+                start.run();
+            } else {
+                callback.handleFailure(code, message);
+            }
+        });
+        admission.startRequest(
+                ComponentReads.createRead(services, List.of(), new ReadMode.Pinned(oldestVersion), onVersion),
+                1,
+                MAX_CALL_COUNT,
+                timeoutMillis);
+    }
+
+    @Override
     public void unblockNodes(
             String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback) {
         changeBlocks(OperationKind.UNBLOCK, requestId, blocks -> blocks.createUnblock(keys), timeoutMillis, callback);
@@ -394,12 +424,16 @@ public final class OperationCalls implements OperationService, RootCaller {
             if (status.record().definition().tag() == tag) {
                 callback.handleSuccess(status);
             } else {
-                callback.handleFailure(
-                        ErrorCode.INVALID_ARGUMENT,
-                        "operation %s has this requestId and another request; choose another requestId"
-                                .formatted(status.record().formatPublicId()));
+                refuseReusedId(status, callback);
             }
         });
+    }
+
+    private static void refuseReusedId(OperationStatus status, Callback<?> callback) {
+        callback.handleFailure(
+                ErrorCode.INVALID_ARGUMENT,
+                "operation %s has this requestId and another request; choose another requestId"
+                        .formatted(status.record().formatPublicId()));
     }
 
     /** Reading the status first shows that the root's leader is current. */
@@ -417,6 +451,9 @@ public final class OperationCalls implements OperationService, RootCaller {
                 callback.handleFailure(
                         ErrorCode.INVALID_ARGUMENT,
                         "loadOperationId names a load from before release 0.6.0, which did not record the other writes of its edges");
+            } else if (version.getAsLong() < services.context().view().getOldestVersion()) {
+                callback.handleFailure(
+                        ErrorCode.VERSION_EXPIRED, "loadOperationId names a load from before oldestVersion");
             } else {
                 onFound.accept(version.getAsLong());
             }

@@ -88,6 +88,11 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
     }
 
     @Override
+    protected boolean selectsVersion() {
+        return true;
+    }
+
+    @Override
     public void start() {
         resolveEdges(edges);
     }

@@ -38,6 +38,11 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
 
     /** An older lookup could find a node whose removal was done before this write began. */
     @Override
+    protected boolean selectsVersion() {
+        return true;
+    }
+
+    @Override
     public void start() {
         services.readVersions().confirmVersion(this);
     }

@@ -86,7 +86,7 @@ final class ExpiryScheduler {
                 || state.getRemovals().findEnded(start) != null) {
             expiredPeriodVersion = periodVersion;
         } else if (!state.getRemovals().hasUnfinishedExpiry()) {
-            operations.startOwnOperation(start);
+            operations.logOwnChange(start);
         }
     }
 }

@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.coordinator.OperationLeader;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.ImportRequest;
+import io.stitchgraph.protocol.message.RetentionMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.VersionAssignment;
@@ -49,6 +50,8 @@ public final class RootLeader {
     private final StageCoordinator stages;
     private final OperationLeader operations;
     private final ExpiryScheduler expiries;
+    private final RetentionScheduler retentionScheduler;
+    private final RetentionCoordinator retentions;
     private final long term;
     private final CoalescingTask maintenance;
 
@@ -76,6 +79,8 @@ public final class RootLeader {
                 state::getSettings,
                 change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
         expiries = new ExpiryScheduler(state, times, this::enqueueCommand, operations);
+        retentionScheduler = new RetentionScheduler(state, times, operations);
+        retentions = new RetentionCoordinator(context, state, stages, operations);
         maintenance = new CoalescingTask(context, this::runMaintenance);
         queuedCutIndexes = state.getBacklogs().stream()
                 .mapToLong(ShardBacklog::getCutIndex)
@@ -103,6 +108,7 @@ public final class RootLeader {
         appender.close();
         versions.close();
         stages.close();
+        retentions.close();
         maintenance.close();
     }
 
@@ -185,6 +191,10 @@ public final class RootLeader {
         }
     }
 
+    public void handleRetentionAnswer(int serverId, RetentionMessage.Answer answer) {
+        retentions.handleAnswer(serverId, answer);
+    }
+
     public void handleRankingResult(RankingScan.Result result) {
         if (result.version() <= state.getVersion()) {
             state.readStitcher(stitcher -> stitcher.addRankingResult(result), isComplete -> {
@@ -260,8 +270,10 @@ public final class RootLeader {
         if (appender.isIdle() && times.needsEntry()) {
             Optional.ofNullable(times.createCommand()).ifPresent(this::enqueueCommand);
         }
+        retentions.superviseRetentions();
         operations.superviseOperations();
         expiries.startDueWork();
+        retentionScheduler.startDueRetention();
         maintenance.runAligned(MAINTENANCE_NANOS);
     }
 }

@@ -119,6 +119,14 @@ final class StageCoordinator {
         }
     }
 
+    /** Does nothing while an earlier step is in flight. */
+    void startRetention(long operationId) {
+        if (queuedCount == appliedCount) {
+            endPause();
+            enqueueCommand(new StageRequest.StartRetention(operationId));
+        }
+    }
+
     /** Called for each stage command of this leader, after it has been applied. */
     void handleApplied(StageRequest.ForRoot command, LongList rankedLabels) {
         Caller caller = callers.remove(appliedCount++);

@@ -117,11 +117,13 @@ final class VersionPublisher {
         long version = state.getVersion();
         if (!state.getMetadata().idEpochs().isEmpty()
                 && (!publishedMetadata.coversVersion(version + VersionGap.MIN_DISTANCE / 2)
+                        || publishedMetadata.oldestVersion() != state.getOldestVersion()
                         || !publishedMetadata.imports().equals(state.getImports())
                         || !Objects.equals(
                                 publishedMetadata.content().restore(),
                                 state.getMetadata().restore()))) {
-            publishedMetadata = new StreamMessage.Metadata(version, state.getMetadata(), 0, state.getImports());
+            publishedMetadata = new StreamMessage.Metadata(
+                    version, state.getMetadata(), state.getOldestVersion(), state.getImports());
             context.send(context.serverId(), publishedMetadata);
             publisher.publishMessage(publishedMetadata);
         }

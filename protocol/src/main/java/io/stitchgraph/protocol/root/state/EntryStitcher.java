@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.root.state;
 
 import io.stitchgraph.core.GraphChanges;
 import io.stitchgraph.core.block.BlockHasher;
+import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.core.merge.VersionBuffer;
@@ -15,12 +16,14 @@ import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.operation.RemovalTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,19 +145,41 @@ final class EntryStitcher {
     }
 
     private void applyOperationChange(OperationChange change) {
+        OperationRecord failed = change instanceof OperationChange.Fail fail ? operations.findRecord(fail.id()) : null;
+        if (failed != null && removals.retention().hasStarted(failed)) {
+            return;
+        }
         if (change instanceof OperationChange.StartRemoval start
                 && (!removals.hasCapacity(start.removal()) || removals.findEnded(start) != null)) {
             return;
         }
         long oldRevision = operations.revision();
-        operations = operations.applyChange(change, version);
+        operations = operations
+                .applyChange(change, version)
+                .failExpiredAudits(removals.retention().oldestVersion(), version);
         if (change instanceof OperationChange.StartRemoval start && operations.revision() != oldRevision) {
             removals = removals.withPending(new RemovalTable.Pending(operations.revision(), version, start.removal()));
         }
         removals = removals.retainUnfinished(operations);
     }
 
+    /** No attempt is current, so the version drops whatever stage is open. That also gives every shard a block. */
+    private @Nullable StitchResult startRetention(long operationId) {
+        if (!operations.canStartRetention(operationId, removals.retention()) || stage.isAlive(operations)) {
+            return null;
+        }
+        removals = removals.withRetention(
+                removals.retention().withStart(Objects.requireNonNull(operations.findRecord(operationId)), ++version));
+        long oldestVersion = removals.retention().oldestVersion();
+        operations = operations.withoutKeys(oldestVersion, version).failExpiredAudits(oldestVersion, version);
+        stage = stage.isOpen() ? RootStage.NONE : stage;
+        return RootStage.createEffects(cutIndexes.length, _ -> new StageDelta.Drop(), List.of());
+    }
+
     private @Nullable StitchResult applyStageStep(StageRequest.ForRoot step) {
+        if (step instanceof StageRequest.StartRetention(long operationId)) {
+            return startRetention(operationId);
+        }
         RootStage.Change change = stage.applyCommand(step, version, operations, stitcher);
         if (change == null) {
             return null;

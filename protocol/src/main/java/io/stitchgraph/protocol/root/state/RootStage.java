@@ -130,8 +130,7 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
         return table;
     }
 
-    private static StitchResult createEffects(
-            int shardCount, IntFunction<StageDelta> deltas, List<HeavyUpdate> heavyUpdates) {
+    static StitchResult createEffects(int shardCount, IntFunction<StageDelta> deltas, List<HeavyUpdate> heavyUpdates) {
         return new StitchResult(
                 IntStream.range(0, shardCount)
                         .mapToObj(shardId ->

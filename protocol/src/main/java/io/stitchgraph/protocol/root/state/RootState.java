@@ -173,6 +173,11 @@ public final class RootState {
         return metadata.getImportStepCount();
     }
 
+    /** Returns the first version that retention has kept, or 0. */
+    public long getOldestVersion() {
+        return getRemovals().retention().oldestVersion();
+    }
+
     public RootStage getStage() {
         return metadata.getStage();
     }

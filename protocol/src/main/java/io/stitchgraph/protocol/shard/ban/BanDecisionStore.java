@@ -6,15 +6,20 @@ import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.storage.edge.EdgeStore;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -40,14 +45,65 @@ public final class BanDecisionStore {
     private static final byte NOTE = 'r';
     private static final byte[] TYPE = {'d'};
     private static final byte[] START = {};
+    private static final int PURGE_SLICE_RECORD_COUNT = 1024;
 
     /** No UTF-8 has this byte. */
     private static final byte RECEIPT_PREFIX = (byte) 0xFF;
 
     private final EdgeStore records;
+    private BiPredicate<byte[], Long> isObsolete = (_, _) -> false;
 
     public BanDecisionStore(EdgeStore records) {
         this.records = records;
+    }
+
+    /** No read passes on a record whose key and version isObsolete accepts at the time of its callback. */
+    public void setObsoleteFilter(BiPredicate<byte[], Long> filter) {
+        isObsolete = filter;
+    }
+
+    /**
+     * Rewrites the files without the obsolete records and the receipts of their keys. Passes false if the store cannot be
+     * read, and never answers if it is restored or closed during the rewrite.
+     */
+    public void dropObsoleteRecords(Partitioner partitioner, BooleanConsumer onDone) {
+        collectObsoleteKeys(partitioner, START, new Long2LongOpenHashMap(), onDone);
+    }
+
+    /** lastVersions has the last obsolete version of each key, by its seeded hash and by the hash in its receipts. */
+    private void collectObsoleteKeys(
+            Partitioner partitioner, byte[] position, Long2LongOpenHashMap lastVersions, BooleanConsumer onDone) {
+        records.scanEdges(invertVersion(0), position, PURGE_SLICE_RECORD_COUNT, slice -> {
+            if (slice == null) {
+                onDone.accept(false);
+                return;
+            }
+            slice.items().stream().filter(this::isObsolete).forEach(stored -> {
+                byte[] key = stored.edge().source();
+                lastVersions.mergeLong(partitioner.hashKey(key), invertVersion(stored.version()), Math::max);
+                lastVersions.mergeLong(
+                        Hashing.komihash5_0().hashBytesToLong(key), invertVersion(stored.version()), Math::max);
+            });
+            byte[] nextPosition = slice.nextPosition();
+            if (nextPosition != null) {
+                collectObsoleteKeys(partitioner, nextPosition, lastVersions, onDone);
+            } else if (lastVersions.isEmpty()) {
+                onDone.accept(true);
+            } else {
+                records.dropEntries(
+                        (key, version) -> invertVersion(version)
+                                <= lastVersions.get(
+                                        key[0] == RECEIPT_PREFIX
+                                                ? ByteBuffer.wrap(key).getLong(1 + Long.BYTES)
+                                                : partitioner.hashKey(key)),
+                        () -> onDone.accept(true));
+            }
+        });
+    }
+
+    private boolean isObsolete(VersionedEdge stored) {
+        byte[] key = stored.edge().source();
+        return key[0] != RECEIPT_PREFIX && isObsolete.test(key, invertVersion(stored.version()));
     }
 
     public static byte[] createReceiptKey(long requestHash, byte[] key) {
@@ -98,7 +154,7 @@ public final class BanDecisionStore {
 
     /** Like {@link #readDecisions}, with the notes. */
     public void readRecords(List<byte[]> keys, Consumer<@Nullable BanRecords> callback) {
-        readSlice(keys, START, new BanRecords(), callback);
+        readSlice(keys, START, new ArrayList<>(), callback);
     }
 
     /** Passes the changes of a slice with their notes, or null like readDecisions. */
@@ -175,33 +231,44 @@ public final class BanDecisionStore {
                 slice -> callback.accept(
                         slice == null
                                 ? null
-                                : new Slice<>(toItems.apply(slice.items().stream()), slice.nextPosition())));
+                                : new Slice<>(
+                                        toItems.apply(slice.items().stream().filter(stored -> !isObsolete(stored))),
+                                        slice.nextPosition())));
     }
 
     private void readSlice(
-            List<byte[]> keys, byte[] position, BanRecords found, Consumer<@Nullable BanRecords> callback) {
+            List<byte[]> keys, byte[] position, List<VersionedEdge> found, Consumer<@Nullable BanRecords> callback) {
         int keyCount = Math.min(keys.size(), EdgeStore.MAX_SOURCE_COUNT);
         records.readEdges(keys.subList(0, keyCount), invertVersion(0), position, Integer.MAX_VALUE, slice -> {
             if (slice == null) {
                 callback.accept(null);
                 return;
             }
-            for (VersionedEdge stored : slice.items()) {
-                if (isNote(stored)) {
-                    found.addNote(decodeNote(stored));
-                } else {
-                    found.addDecision(stored.edge().source(), decodeRecord(stored));
-                }
-            }
+            found.addAll(slice.items());
             byte[] nextPosition = slice.nextPosition();
             if (nextPosition != null) {
                 readSlice(keys, nextPosition, found, callback);
             } else if (keyCount < keys.size()) {
                 readSlice(keys.subList(keyCount, keys.size()), START, found, callback);
             } else {
-                callback.accept(found);
+                callback.accept(decodeRecords(found));
             }
         });
+    }
+
+    private BanRecords decodeRecords(List<VersionedEdge> storedRecords) {
+        var found = new BanRecords();
+        for (VersionedEdge stored : storedRecords) {
+            if (isObsolete(stored)) {
+                continue;
+            }
+            if (isNote(stored)) {
+                found.addNote(decodeNote(stored));
+            } else {
+                found.addDecision(stored.edge().source(), decodeRecord(stored));
+            }
+        }
+        return found;
     }
 
     private static boolean isNote(VersionedEdge stored) {

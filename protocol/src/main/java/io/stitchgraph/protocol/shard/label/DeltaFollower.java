@@ -9,14 +9,18 @@ import io.stitchgraph.platform.TransferLimiter;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.shard.stage.ChunkStore;
+import io.stitchgraph.protocol.shard.stage.ShardStages;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.storage.history.DeltaBlock;
+import io.stitchgraph.storage.history.DeltaHistory;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +52,8 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     private final HistoryRepair repair;
     private final HistoryGuard guard;
     private final StageLoader stageLoader;
+    private final BaseInstaller baseInstaller;
+    private final Consumer<Consumer<Directory>> historyWriter;
     private final Runnable onStageProgress;
     private final CoalescingTask watchdog;
     private final CoalescingTask copyTask;
@@ -100,14 +106,13 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
         guard = new HistoryGuard(context.view(), shardId, labels);
         sources = new DeltaSources(context, resources, shardId, labels);
         repair = new HistoryRepair(context, resources, labels, sources);
-        stageLoader = new StageLoader(
-                context,
-                resources,
-                shardId,
-                labels,
-                chunks,
-                task -> worker.execute(() -> task.accept(directory.get())),
-                this);
+        historyWriter = task -> worker.execute(() -> task.accept(directory.get()));
+        stageLoader = new StageLoader(context, resources, shardId, labels, chunks, historyWriter, this);
+        baseInstaller = new BaseInstaller(context, resources, labels, guard, historyWriter, () -> {
+            stageLoader.resetActivation();
+            handleLoaded();
+            runWaiters();
+        });
     }
 
     @Override
@@ -121,6 +126,21 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
         applyOutOfOrderUpdates();
         runWaiters();
         fetchDeltas();
+    }
+
+    /** Starts to replace the labels up to the base that stages has, unless that is running or done. */
+    public void installBase(ShardStages stages) {
+        baseInstaller.installBase(stages);
+    }
+
+    /** Durably deletes the files that the labels no longer use, and then runs onDone. They must have the base of retention. */
+    public void deleteUnusedFiles(StageRequest.CommitRetention retention, Runnable onDone) {
+        historyWriter.accept(directory -> {
+            directory.deleteEntry(DeltaHistory.REJECTED_FILE_NAME);
+            new BaseFiles(retention.baseId(), retention.chunkCount())
+                    .deleteReplacedChunks(directory, retention.baseVersion());
+            context.platform().loop().execute(onDone);
+        });
     }
 
     /** Called when the log may have new chunks. */

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.shard.label;
 
+import io.stitchgraph.core.label.BaseLoader;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.DamagedEntryException;
@@ -10,7 +11,9 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.shard.stage.ChunkFile;
 import io.stitchgraph.storage.history.DeltaBlock;
 import io.stitchgraph.storage.history.DeltaHistory;
+import io.stitchgraph.storage.history.HistoryChecksum;
 import io.stitchgraph.storage.snapshot.SnapshotReader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +60,7 @@ final class LabelLoader {
     }
 
     Result loadLabels() {
+        BaseFiles base = BaseFiles.recoverBase(directory);
         SnapshotReader.Restored restored = SnapshotReader.findSnapshot(directory) ? restoreSnapshot() : null;
         long snapshotIndexBytes = index.getMemoryBytes();
         boolean isSnapshotOutdated = restored != null
@@ -64,7 +68,13 @@ final class LabelLoader {
                         < restored.lastBlock().version();
         DeltaHistory history;
         if (restored == null) {
-            history = DeltaHistory.open(directory, binding, this::replayBlock);
+            if (base != null) {
+                loadBase(base);
+            }
+            var checksum = new HistoryChecksum(
+                    index.getBase().version(), index.getBase().historyChecksum());
+            lastBlock = new DeltaBlock(checksum.lastVersion(), new byte[0]);
+            history = DeltaHistory.open(directory, binding, checksum, this::replayBlock);
         } else {
             lastBlock = restored.lastBlock();
             history = restored.history().recover(lastBlock.version(), this::replayBlock);
@@ -106,6 +116,24 @@ final class LabelLoader {
         return null;
     }
 
+    /** Without the base the history begins with a gap, until the {@link BaseInstaller} takes the base from the shard's log. */
+    private void loadBase(BaseFiles base) {
+        var loader = new BaseLoader(index, context.partitioner());
+        try {
+            for (int count = 0; count < base.chunkCount(); ) {
+                List<byte[]> chunks = ChunkFile.readNextFile(directory, binding, base.baseId(), count);
+                chunks.forEach(loader::applyChunk);
+                count += chunks.size();
+            }
+        } catch (CorruptDataException | DamagedEntryException failure) {
+            LOGGER.warn(
+                    "The labels of shard {} wait for their base from the shard's log: {}",
+                    shardId,
+                    failure.getMessage());
+            index = createIndex();
+        }
+    }
+
     private void replayBlock(DeltaBlock block) {
         isStopped = isStopped || !ChunkFile.replayBlock(index, block, directory, binding);
         if (isStopped) {
@@ -116,6 +144,10 @@ final class LabelLoader {
     }
 
     private LabelIndex createIndex() {
+        return createIndex(context, shardId);
+    }
+
+    static LabelIndex createIndex(ServerContext context, int shardId) {
         return new LabelIndex(
                 context.partitioner(),
                 shardId,

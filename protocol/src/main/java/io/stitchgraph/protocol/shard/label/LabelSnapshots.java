@@ -104,6 +104,23 @@ final class LabelSnapshots implements Scrubber.Target {
         }
     }
 
+    /** Returns a builder, which deletes the snapshot. No snapshot may be in progress. */
+    IndexBuilder startRebuild(LabelIndex emptyIndex, BaseFiles base) {
+        fileGeneration++;
+        isSnapshotLost |= hasSnapshot;
+        hasSnapshot = false;
+        writtenVersion = 0;
+        return new IndexBuilder(emptyIndex, context.partitioner(), base, directory, binding);
+    }
+
+    /** Called when the index has been replaced by one that took newReplayCost after its base. */
+    void handleNewIndex(long newReplayCost) {
+        replayCost = newReplayCost;
+        snapshotIndexBytes = 0;
+        isSnapshotLost = false;
+        retryTask.runWithin(RETRY_NANOS);
+    }
+
     /** Called while the history has gaps, which an idle replica would otherwise not notice. */
     void handleGaps() {
         retryTask.runWithin(RETRY_NANOS);
@@ -185,6 +202,8 @@ final class LabelSnapshots implements Scrubber.Target {
         // Growth and merges keep at least as much of the spare space as the snapshot takes.
         if (index == null
                 || !index.canSnapshot(labels.getLastBlock().version())
+                || (index.getBase().version() > 0
+                        && labels.getLastBlock().version() == index.getBase().version())
                 || context.platform().diskBudget().getSpareBytes() < 2 * index.getMemoryBytes()) {
             finishSnapshot(onDone);
             return;

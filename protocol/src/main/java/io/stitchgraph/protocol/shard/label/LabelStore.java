@@ -2,11 +2,15 @@ package io.stitchgraph.protocol.shard.label;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.core.delta.SummaryFinder;
 import io.stitchgraph.core.label.DeltaQueue;
+import io.stitchgraph.core.label.LabelBase;
 import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -27,7 +31,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +147,49 @@ public final class LabelStore implements Scrubber.Target {
     /** Returns the index for reads at readVersion or before. */
     public LabelIndex getIndex(long readVersion) {
         return Objects.requireNonNull(loaded).queue().applyThrough(readVersion);
+    }
+
+    /** Returns what has replaced the earliest deltas. The index cannot be read at an earlier version. */
+    public LabelBase getBase() {
+        return loaded == null ? LabelBase.NONE : loaded.queue().applyThrough(0).getBase();
+    }
+
+    IndexBuilder startRebuild(BaseFiles base) {
+        return Objects.requireNonNull(loaded).snapshots().startRebuild(LabelLoader.createIndex(context, shardId), base);
+    }
+
+    /** Continues with the index of builder. Returns false if that lacks a stored block, or the chunks for a received one. */
+    boolean tryReplaceIndex(IndexBuilder builder) {
+        DeltaBlock builtBlock = builder.getLastBlock();
+        List<DeltaBlock> laterBlocks = unsyncedBlocks.stream()
+                .filter(block -> block.version() > builtBlock.version())
+                .toList();
+        if (loaded == null
+                || builtBlock.version() < durableVersion
+                || laterBlocks.stream()
+                        .anyMatch(block -> StageDelta.decodeIfPresent(new ByteReader(block.deltas()))
+                                instanceof StageDelta.Activate)) {
+            return false;
+        }
+        loaded = new Loaded(new DeltaQueue(builder.getIndex()), loaded.history(), loaded.snapshots());
+        loaded.snapshots().handleNewIndex(builder.getReplayCost());
+        lastBlock = builtBlock;
+        for (DeltaBlock block : laterBlocks) {
+            loaded.queue().addVersion(block.version() - 1, block.version(), block.deltas());
+            loaded.snapshots().addBlock(block);
+            lastBlock = block;
+        }
+        version = Math.max(version, builtBlock.version());
+        // Readers must not see the applied version decrease.
+        loaded.queue().applyThrough(version);
+        advanceDurableVersion(builtBlock.version());
+        return true;
+    }
+
+    /** Passes the stored blocks after afterVersion to task on the worker. They are none at a gap or at the end. */
+    public <T> void readBlocks(
+            long afterVersion, int maxBytes, Function<List<DeltaBlock>, T> task, Consumer<T> onDone) {
+        useHistory(history -> task.apply(history.readBlocksAfter(afterVersion, maxBytes)), onDone);
     }
 
     /** Returns the newest version for which {@link #getIndex} has nothing to apply. */
@@ -270,14 +316,21 @@ public final class LabelStore implements Scrubber.Target {
                 .filter(block -> block.version() > afterVersion)
                 .toList();
         var finder = new SummaryFinder(context.settings().shardCount(), label);
+        LabelBase base = getBase();
+        Optional<Summary> baseSummary = Optional.ofNullable(base.findTotals(label))
+                .filter(totals -> totals.version() > afterVersion && totals.version() <= readVersion)
+                .map(totals -> new Summary(totals.size(), totals.bannedCount(), ShardSet.EMPTY));
         Predicate<DeltaBlock> hasSummary = block -> finder.searchDeltas(block.deltas());
         useHistory(
                 history -> newerBlocks.reversed().stream().anyMatch(hasSummary)
-                        || history.visitBlocksBackward(afterVersion, storedVersion, hasSummary),
+                        || history.visitBlocksBackward(
+                                Math.max(afterVersion, base.version()), storedVersion, hasSummary),
                 isComplete -> onDone.accept(
                         isComplete
                                 ? new Slice<>(
-                                        Stream.ofNullable(finder.getSummary()).toList(), null)
+                                        Optional.ofNullable(finder.getSummary()).or(() -> baseSummary).stream()
+                                                .toList(),
+                                        null)
                                 : null));
     }
 
@@ -508,6 +561,13 @@ public final class LabelStore implements Scrubber.Target {
         }
     }
 
+    private void advanceDurableVersion(long storedVersion) {
+        durableVersion = Math.max(durableVersion, storedVersion);
+        while (!unsyncedBlocks.isEmpty() && unsyncedBlocks.getFirst().version() <= durableVersion) {
+            addUnsyncedBytes(-unsyncedBlocks.removeFirst().deltas().length);
+        }
+    }
+
     private void syncBlocks() {
         if (loaded == null || isSyncing || unsyncedBlocks.isEmpty()) {
             return;
@@ -524,8 +584,7 @@ public final class LabelStore implements Scrubber.Target {
         isSyncing = true;
         storeBlocks(durableVersion, blocks, () -> {
             isSyncing = false;
-            durableVersion = blocks.getLast().version();
-            blocks.forEach(_ -> addUnsyncedBytes(-unsyncedBlocks.removeFirst().deltas().length));
+            advanceDurableVersion(blocks.getLast().version());
             requestSync();
             if (loaded != null) {
                 loaded.snapshots().submitIfDue();

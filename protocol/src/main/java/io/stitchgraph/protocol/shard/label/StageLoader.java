@@ -65,6 +65,13 @@ final class StageLoader {
         task.runWithin(0);
     }
 
+    /** Called when the index has been replaced, whose activation is either past or not yet prepared. */
+    void resetActivation() {
+        activate = null;
+        activationVersion = 0;
+        endActivationSteps();
+    }
+
     boolean isActivating() {
         return activate != null;
     }

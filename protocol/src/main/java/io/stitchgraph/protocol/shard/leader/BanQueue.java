@@ -309,6 +309,12 @@ final class BanQueue {
                     .toList();
             boolean banned = waiter.write.banned();
             long basedOnVersion = waiter.write.basedOnVersion().orElse(Long.MAX_VALUE);
+            if (basedOnVersion < follower.getLabels().getBase().version()) {
+                // The labels no longer have the removals since then.
+                removeWaiter(waiter);
+                waiter.caller.sendStatus(CallResponse.Status.VERSION_EXPIRED, 0);
+                continue;
+            }
             List<Integer> skippedIndexes = IntStream.range(0, previous.size())
                     .filter(index -> previous.get(index).getVersion(!banned) > basedOnVersion)
                     .boxed()

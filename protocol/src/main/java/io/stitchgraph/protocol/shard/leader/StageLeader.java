@@ -56,8 +56,8 @@ public final class StageLeader {
     private static final long REPLICA_TIMEOUT_NANOS = 1500 * MILLISECOND;
     private static final long NO_RECEIPT_ID = -1;
 
-    /** caller is null for a record of this leader's own. */
-    private record Pending(@Nullable Caller caller, StageRequest.ShardRecord record) {}
+    /** caller is null for a record of this leader's own, and onApplied then runs after it. */
+    private record Pending(@Nullable Caller caller, StageRequest.ShardRecord record, Runnable onApplied) {}
 
     private record Answer(Caller caller, long index, long value, Bytes payload) {}
 
@@ -133,6 +133,13 @@ public final class StageLeader {
         progressByServer.put(serverId, new Progress(progress, context.getNanoTime()));
     }
 
+    /** Logs a record of a retention after the waiting ones. onApplied runs unless this leader's term ends first. */
+    public void appendRecord(StageRequest.ShardRecord record, Runnable onApplied) {
+        queue.addLast(new Pending(null, record, onApplied));
+        queuedBytes += countBytes(record);
+        appendTask.runSoon();
+    }
+
     public void superviseSoon() {
         superviseTask.runSoon();
     }
@@ -142,8 +149,8 @@ public final class StageLeader {
         for (Pending pending : inFlight) {
             if (pending.caller() != null) {
                 answers.addLast(createAnswer(pending.caller(), pending.record(), index));
-            } else if (--ownRecordCount == 0) {
-                superviseTask.runSoon();
+            } else {
+                pending.onApplied().run();
             }
         }
         inFlight.clear();
@@ -199,7 +206,7 @@ public final class StageLeader {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
         } else {
             callers.add(caller);
-            queue.addLast(new Pending(caller, record));
+            queue.addLast(new Pending(caller, record, () -> {}));
             queuedBytes += countBytes(record);
             appendTask.runSoon();
         }
@@ -292,7 +299,11 @@ public final class StageLeader {
     /** These pass the calls, which may be waiting for disk space. */
     private void addOwnRecord(StageRequest.ShardRecord record) {
         ownRecordCount++;
-        queue.addFirst(new Pending(null, record));
+        queue.addFirst(new Pending(null, record, () -> {
+            if (--ownRecordCount == 0) {
+                superviseTask.runSoon();
+            }
+        }));
         queuedBytes += countBytes(record);
         appendTask.runSoon();
     }

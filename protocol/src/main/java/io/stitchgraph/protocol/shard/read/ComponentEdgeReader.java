@@ -4,6 +4,7 @@ import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
 import io.stitchgraph.storage.edge.EdgeStore;
@@ -24,6 +25,7 @@ final class ComponentEdgeReader {
 
     private static final byte[] START = new byte[0];
 
+    private final EventLoop loop;
     private final DeltaFollower follower;
     private final EdgeStore store;
     private final GroupRequest.Scan scan;
@@ -33,10 +35,12 @@ final class ComponentEdgeReader {
 
     /** callback receives null if the replica can no longer answer. */
     ComponentEdgeReader(
+            EventLoop loop,
             DeltaFollower follower,
             EdgeStore store,
             GroupRequest.Scan scan,
             Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        this.loop = loop;
         this.follower = follower;
         this.store = store;
         this.scan = scan;
@@ -51,16 +55,35 @@ final class ComponentEdgeReader {
     }
 
     private void readGroup(byte[] memberPosition, byte[] edgePosition) {
-        Slice<byte[]> members = follower.getLabels()
-                .getIndex(scan.version())
-                .listMembers(scan.label(), scan.version(), false, memberPosition, MEMBERS_PER_GROUP);
         groupCount++;
-        store.readEdges(
-                List.copyOf(members.items()),
-                scan.version(),
-                edgePosition,
-                scan.limit() - edges.size(),
-                slice -> handleGroup(memberPosition, members.nextPosition(), slice));
+        collectMembers(
+                new ArrayList<>(),
+                memberPosition,
+                members -> store.readEdges(
+                        members.items(),
+                        scan.version(),
+                        edgePosition,
+                        scan.limit() - edges.size(),
+                        slice -> handleGroup(memberPosition, members.nextPosition(), slice)));
+    }
+
+    /** A slice of members may end early at former ones, which retention drops. A group must be the same on every replica. */
+    private void collectMembers(List<byte[]> members, byte[] position, Consumer<Slice<byte[]>> onCollected) {
+        if (!follower.hasApplied(scan.version())
+                || scan.version() < follower.getLabels().getBase().version()) {
+            callback.accept(null);
+            return;
+        }
+        Slice<byte[]> slice = follower.getLabels()
+                .getIndex(scan.version())
+                .listMembers(scan.label(), scan.version(), false, position, MEMBERS_PER_GROUP - members.size());
+        members.addAll(slice.items());
+        byte[] nextPosition = slice.nextPosition();
+        if (nextPosition == null || members.size() == MEMBERS_PER_GROUP) {
+            onCollected.accept(new Slice<>(members, nextPosition));
+        } else {
+            loop.schedule(0, () -> collectMembers(members, nextPosition, onCollected));
+        }
     }
 
     private void handleGroup(

@@ -84,6 +84,10 @@ final class LookupExecutor {
         prepareSummaries(lookup.isLatest() ? latestVersion : lookup.minVersion());
         var writer = new ByteWriter(16 + 10 * nodeBatch.getCount());
         for (int index = 0; index < nodeBatch.getCount(); index++) {
+            if (nodeBatch.getVersion(index) < labels.getBase().version()) {
+                writer.writeVarint(GroupRequest.Lookup.EXPIRED_NODE);
+                continue;
+            }
             long label = nodeBatch.getLabel(index);
             long version = summaryVersions.getLong(index);
             LabelIndex home =
@@ -108,6 +112,10 @@ final class LookupExecutor {
         reader.prefetchSummaries(labels, summaryLabels.elements(), summaryLabels.size());
         var writer = new ByteWriter(16 + 2 * lookup.items().length());
         for (int index = 0; index < summaryLabels.size(); index++) {
+            if (summaryVersions.getLong(index) < labels.getBase().version()) {
+                writer.writeByte(GroupRequest.Lookup.EXPIRED_SUMMARY);
+                continue;
+            }
             StoredSummary stored = labels.findSummary(summaryLabels.getLong(index), summaryVersions.getLong(index));
             switch (stored) {
                 case Summary summary -> summary.encode(writer.writeBoolean(true));

@@ -68,6 +68,8 @@ public final class ShardReader {
             refuse(caller);
         } else if (!hasVersion) {
             follower.waitForVersion(version, () -> handleBanSearch(caller, search));
+        } else if (version < follower.getLabels().getBase().version()) {
+            caller.sendStatus(CallResponse.Status.VERSION_EXPIRED, 0);
         } else {
             // The labels have every change up to version. Only the store has the requests that changed nothing.
             LabelIndex labels = follower.getLabels().getIndex(version);

@@ -9,6 +9,7 @@ import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.core.delta.ChangeEvent;
+import io.stitchgraph.core.label.LabelBase;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.ByteReader;
@@ -19,6 +20,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.FeedPosition;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.SalvagedWrites;
@@ -29,9 +31,9 @@ import io.stitchgraph.protocol.shard.shipping.UnshippedEdges;
 import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.ReadPriority;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,8 +54,8 @@ public final class ShardScanner {
     private final EdgeReadBarrier barrier;
     private final BanRecordBarrier banBarrier;
     private final Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot;
-    /** The scans that the edge store has. A repeated attempt must not add to its queue. */
-    private final Set<Caller> runningScans = new HashSet<>();
+    /** The scans that the edge store has. Each has the oldest version that it reads. A repeated attempt must not add to its queue. */
+    private final Map<Caller, Long> runningScans = new HashMap<>();
 
     public ShardScanner(
             ServerContext context,
@@ -94,7 +96,7 @@ public final class ShardScanner {
                 request.version(),
                 /* readsEdges= */ true,
                 () -> {
-                    if (startScan(caller, request.version())) {
+                    if (startScan(caller, request.version(), request.version())) {
                         runWithReverseEntries(caller, () -> readNeighborhoods(caller, request));
                     }
                 });
@@ -176,21 +178,45 @@ public final class ShardScanner {
     }
 
     /** Returns false if it has answered instead. */
-    private boolean startScan(Caller caller, long version) {
+    private boolean startScan(Caller caller, long version, long oldestReadVersion) {
         if (!reader.isServing() || !follower.hasApplied(version)) {
             ShardReader.refuse(caller);
-        } else if (runningScans.size() == MAX_RUNNING_SCANS && !runningScans.contains(caller)) {
+        } else if (runningScans.size() == MAX_RUNNING_SCANS && !runningScans.containsKey(caller)) {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
-        } else if (!runningScans.add(caller)) {
+        } else if (runningScans.putIfAbsent(caller, oldestReadVersion) != null) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        } else if (isExpired(oldestReadVersion)) {
+            sendPayload(caller, null);
         } else {
             return true;
         }
         return false;
     }
 
+    private long findOldestReadVersion(GroupRequest.Scan scan) {
+        if (scan.kind() == GroupRequest.Scan.Kind.SUMMARY) {
+            // A search may reach a period before the base, which has each label's last totals.
+            LabelBase.HeavyTotals totals = follower.getLabels().getBase().findTotals(scan.label());
+            return totals != null && totals.version() > scan.version() ? scan.version() : Long.MAX_VALUE;
+        }
+        if (scan.kind() == GroupRequest.Scan.Kind.CHANGES) {
+            return FeedPosition.decode(new ByteReader(scan.position())).afterVersion();
+        }
+        if (scan.getAfterVersion() > 0) {
+            return scan.getAfterVersion();
+        }
+        return scan.isSalvage() ? Long.MAX_VALUE : scan.version();
+    }
+
+    private boolean isExpired(long version) {
+        return version
+                < Math.max(
+                        follower.getLabels().getBase().version(),
+                        log.getEdgeStore().getOldestVersion());
+    }
+
     private void runScan(Caller caller, GroupRequest.Scan scan) {
-        if (!startScan(caller, scan.version())) {
+        if (!startScan(caller, scan.version(), findOldestReadVersion(scan))) {
             return;
         }
         if (scan.getAfterVersion() > 0
@@ -323,6 +349,7 @@ public final class ShardScanner {
                                                     Hub::encode)));
                 case COMPONENT_EDGES ->
                     new ComponentEdgeReader(
+                                    context.platform().loop(),
                                     follower,
                                     log.getEdgeStore(),
                                     scan,
@@ -380,10 +407,12 @@ public final class ShardScanner {
         sendPayload(caller, slice == null ? null : GroupRequest.Scan.encodeSlice(slice, encoder));
     }
 
-    /** Refuses if payload is null. */
+    /** Refuses if payload is null, or if retention has begun to delete what the scan has read. */
     private void sendPayload(Caller caller, @Nullable Bytes payload) {
-        runningScans.remove(caller);
-        if (payload == null) {
+        Long oldestReadVersion = runningScans.remove(caller);
+        if (oldestReadVersion != null && isExpired(oldestReadVersion)) {
+            caller.sendStatus(CallResponse.Status.VERSION_EXPIRED, 0);
+        } else if (payload == null) {
             ShardReader.refuse(caller);
         } else {
             caller.sendResult(0, payload);

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public record ChunkFile(long stageId, int firstIndex, int endIndex) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChunkFile.class);
     private static final int FORMAT_VERSION = 1;
+    private static final String NAME_PREFIX = StateMachine.SHARED_FILE_PREFIX + "labels-";
 
     static ChunkFile decode(ByteReader reader) {
         return new ChunkFile(reader.readVarint(), reader.readVarint32(), reader.readVarint32());
@@ -33,7 +34,7 @@ public record ChunkFile(long stageId, int firstIndex, int endIndex) {
     }
 
     static String getNamePrefix(long stageId) {
-        return StateMachine.SHARED_FILE_PREFIX + "labels-" + stageId + "-";
+        return NAME_PREFIX + stageId + "-";
     }
 
     public String getName() {
@@ -76,16 +77,31 @@ public record ChunkFile(long stageId, int firstIndex, int endIndex) {
 
     private static void replayChunks(
             LabelStage stage, StageDelta.Activate activate, Directory directory, long binding) {
-        List<String> names = directory.listNames();
         while (stage.getChunkCount() < activate.chunkCount()) {
-            String prefix = getNamePrefix(activate.stageId()) + stage.getChunkCount() + "-";
-            String name = names.stream()
-                    .filter(candidate -> candidate.startsWith(prefix))
-                    .findFirst()
-                    .orElseThrow(() -> new CorruptDataException("file " + prefix + "* is missing"));
-            readChunks(directory, binding, name, activate.stageId(), stage.getChunkCount())
+            readNextFile(directory, binding, activate.stageId(), stage.getChunkCount())
                     .forEach(stage::applyChunk);
         }
+    }
+
+    /** Returns the stage of the file called name, or {@link LabelStage#NO_STAGE} if it has no chunks. */
+    public static long parseStageId(String name) {
+        return name.startsWith(NAME_PREFIX)
+                ? Long.parseLong(name, NAME_PREFIX.length(), name.indexOf('-', NAME_PREFIX.length()), 10)
+                : LabelStage.NO_STAGE;
+    }
+
+    /**
+     * Returns the chunks of the file that continues a stage at firstIndex.
+     *
+     * @throws CorruptDataException if it is missing or damaged
+     */
+    public static List<byte[]> readNextFile(Directory directory, long binding, long stageId, int firstIndex) {
+        String prefix = getNamePrefix(stageId) + firstIndex + "-";
+        String name = directory.listNames().stream()
+                .filter(candidate -> candidate.startsWith(prefix))
+                .findFirst()
+                .orElseThrow(() -> new CorruptDataException("file " + prefix + "* is missing"));
+        return readChunks(directory, binding, name, stageId, firstIndex);
     }
 
     private static List<byte[]> readChunks(

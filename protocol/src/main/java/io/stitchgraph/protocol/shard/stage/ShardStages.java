@@ -12,15 +12,17 @@ import io.stitchgraph.storage.edge.Removal;
 import io.stitchgraph.storage.edge.RemovalRule;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a shard's replicated state that operations have staged: the rules of removals, the state of each load's edges, which are in the
+ * The part of a shard's replicated state that operations have staged: the base of the last retention, the rules of removals, the state of each load's edges, which are in the
  * edge store, and the label chunks. Owned by the event loop.
  */
 public final class ShardStages {
@@ -50,8 +52,13 @@ public final class ShardStages {
 
     /** What a checkpoint holds. */
     public record Stored(
-            Map<Long, Load> loads, Set<Long> committedStageIds, Map<Long, Bytes> rules, List<ChunkFile> files) {
-        public static final Stored EMPTY = new Stored(Map.of(), Set.of(), Map.of(), List.of());
+            Map<Long, Load> loads,
+            Set<Long> committedStageIds,
+            Map<Long, Bytes> rules,
+            StageRequest.CommitRetention retention,
+            List<ChunkFile> files) {
+        public static final Stored EMPTY =
+                new Stored(Map.of(), Set.of(), Map.of(), StageRequest.CommitRetention.NONE, List.of());
 
         /** hasRules is false for a checkpoint of a release before 0.6.0 */
         public static Stored decode(ByteReader reader, boolean hasRules) {
@@ -67,6 +74,7 @@ public final class ShardStages {
                     loads,
                     Set.copyOf(reader.readList(ByteReader::readVarint)),
                     rules,
+                    hasRules ? StageRequest.CommitRetention.decode(reader) : StageRequest.CommitRetention.NONE,
                     reader.readList(ChunkFile::decode));
         }
     }
@@ -74,10 +82,14 @@ public final class ShardStages {
     private final EdgeStore edgeStore;
     private final ChunkStore chunks;
     private final Map<Long, Load> loads = new TreeMap<>();
-    private final Set<Long> committedStageIds = new TreeSet<>();
+
+    /** The last committed stage, and the others since the base. */
+    private final NavigableSet<Long> committedStageIds = new TreeSet<>();
 
     /** The encoded rules of removals and the exclusions of loads, by the id of their stage, until that is committed or dropped. */
     private final Map<Long, Bytes> stagedRules = new TreeMap<>();
+
+    private StageRequest.CommitRetention retention = StageRequest.CommitRetention.NONE;
 
     public ShardStages(EdgeStore edgeStore, ChunkStore chunks) {
         this.edgeStore = edgeStore;
@@ -86,6 +98,15 @@ public final class ShardStages {
 
     public ChunkStore getChunks() {
         return chunks;
+    }
+
+    public StageRequest.CommitRetention getRetention() {
+        return retention;
+    }
+
+    /** Returns the committed stages that have chunks. */
+    public List<Long> listCommittedStages() {
+        return chunks.getStageIds().stream().filter(committedStageIds::contains).toList();
     }
 
     public LoadState getLoadState(long operationId) {
@@ -133,7 +154,12 @@ public final class ShardStages {
 
     /** Returns the oldest of activations whose edges are not yet part of the edge store, or null. Commits are in order. */
     public LabelStage.@Nullable Activation findUncommitted(List<LabelStage.Activation> activations) {
-        return committedStageIds.size() < activations.size() ? activations.get(committedStageIds.size()) : null;
+        long lastStageId = committedStageIds.isEmpty() ? LabelStage.NO_STAGE : committedStageIds.last();
+        int index = activations.size();
+        while (index > 0 && activations.get(index - 1).stageId() > lastStageId) {
+            index--;
+        }
+        return index < activations.size() ? activations.get(index) : null;
     }
 
     public void applyRecord(StageRequest.LoadRecord record) {
@@ -159,8 +185,13 @@ public final class ShardStages {
                     edgeStore.addStagedEdges(operationId, records.array(), records.offset(), records.length());
                 }
             }
-            case StageRequest.AppendChunks append ->
+            case StageRequest.AppendChunks append -> {
+                if (append.stageId() >= StageRequest.CommitRetention.MIN_BASE_ID) {
+                    dropUnfinishedBases(append.stageId());
+                }
                 chunks.addChunks(append.stageId(), append.firstIndex(), append.chunks());
+            }
+            case StageRequest.CommitRetention commit -> commitRetention(commit);
             case StageRequest.AppendRules(long stageId, Bytes rules) -> {
                 if (!committedStageIds.contains(stageId)) {
                     stagedRules.put(stageId, rules.copy());
@@ -177,6 +208,28 @@ public final class ShardStages {
                 chunks.dropStage(stageId);
                 stagedRules.remove(stageId);
             }
+        }
+    }
+
+    private void dropUnfinishedBases(long keptId) {
+        dropStages(stageId -> stageId >= StageRequest.CommitRetention.MIN_BASE_ID
+                && stageId != keptId
+                && stageId != retention.baseId());
+    }
+
+    private void dropStages(LongPredicate isDropped) {
+        chunks.getStageIds().stream().filter(isDropped::test).toList().forEach(chunks::dropStage);
+    }
+
+    private void commitRetention(StageRequest.CommitRetention commit) {
+        retention = commit;
+        dropUnfinishedBases(commit.baseId());
+        dropStages(stageId -> stageId <= commit.baseVersion());
+        stagedRules.keySet().removeIf(stageId -> stageId <= commit.baseVersion());
+        if (!committedStageIds.isEmpty()) {
+            committedStageIds
+                    .headSet(Math.min(commit.baseVersion(), committedStageIds.last()), /* inclusive= */ false)
+                    .clear();
         }
     }
 
@@ -203,6 +256,7 @@ public final class ShardStages {
         writer.writeVarint(stagedRules.size());
         stagedRules.forEach((stageId, rules) -> rules.encode(writer.writeVarint(stageId)));
         writer.writeList(List.copyOf(committedStageIds), (id, out) -> out.writeVarint(id));
+        retention.encode(writer);
         return chunks.captureCheckpoint(writer);
     }
 
@@ -213,6 +267,7 @@ public final class ShardStages {
         committedStageIds.addAll(stored.committedStageIds());
         stagedRules.clear();
         stagedRules.putAll(stored.rules());
+        retention = stored.retention();
         chunks.restoreFiles(stored.files());
     }
 }

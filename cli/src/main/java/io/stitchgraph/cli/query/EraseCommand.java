@@ -1,0 +1,81 @@
+package io.stitchgraph.cli.query;
+
+import static io.stitchgraph.platform.TerminalText.formatCount;
+
+import io.stitchgraph.client.OperationStatus;
+import io.stitchgraph.client.Removal;
+import io.stitchgraph.client.StitchgraphClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalDouble;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code erase} command. */
+@Command(
+        name = "erase",
+        sortOptions = false,
+        description =
+                "Remove and block nodes, so that retention purges their keys from every server. It needs the admin token.")
+public final class EraseCommand implements Callable<Integer> {
+    /** Lets the consumers of the feed and a standby that are current read the removal before its history ends. */
+    private static final Duration CONSUMER_DELAY = Duration.ofSeconds(2);
+
+    @Option(names = "--now", description = "Also purge the keys at once, which ends the history of the whole graph.")
+    private boolean purgesNow;
+
+    @Mixin
+    private RetentionRunner runner;
+
+    @Parameters(arity = "1..*", paramLabel = "NODE", description = "Up to 10,000 node keys.")
+    private List<String> nodes;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Removal removal = Removal.ofNodes(nodes, /* blocks= */ true);
+        try (StitchgraphClient client = runner.createClient()) {
+            if (purgesNow) {
+                runner.confirmEndOfHistory(client.getStatus().oldestVersion(), "now", "nothing was erased");
+            }
+            OperationStatus removed = runner.awaitOperation(client, client.startRemoval(removal));
+            long version = Objects.requireNonNull(removed.version());
+            runner.printResult(
+                    removed,
+                    "removed and blocked %s, with %s (version %d)"
+                            .formatted(
+                                    formatCount(nodes.stream().distinct().count(), "node"),
+                                    formatCount(removed.counts().getOrDefault("removedEdgeCount", 0L), "edge"),
+                                    version));
+            if (purgesNow) {
+                runner.printNote(
+                        "if this command ends before the purge has started, run: stitchgraph retain " + version);
+                Thread.sleep(CONSUMER_DELAY);
+                runner.runRetention(client, version);
+            } else {
+                runner.printNote(describePurge(client, version));
+            }
+        }
+        return 0;
+    }
+
+    private static String describePurge(StitchgraphClient client, long version) {
+        OptionalDouble historyDays = client.readSettings().getOrDefault("historyDays", OptionalDouble.empty());
+        if (historyDays.isEmpty()) {
+            return "historyDays is not set, so the keys stay in earlier versions until you end that history with: stitchgraph retain "
+                    + version;
+        }
+        // A routine retention starts ten times in historyDays, and at least once a day.
+        double delayDays = historyDays.getAsDouble() + Math.min(1, historyDays.getAsDouble() / 10);
+        Instant purgeTime = client.findTime(version).time().plusSeconds((long)
+                Math.ceil(delayDays * Duration.ofDays(1).toSeconds()));
+        return "with the present historyDays, the retention that purges the keys from earlier versions starts by "
+                + purgeTime.truncatedTo(ChronoUnit.SECONDS);
+    }
+}

@@ -1,0 +1,62 @@
+package io.stitchgraph.protocol;
+
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.RetentionMessage;
+import io.stitchgraph.protocol.root.RootReplica;
+import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.replication.host.FilePurge;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the polls of a retention for one server, whose replicas and files it moves through the phases. Owned by the event loop. */
+final class RetentionAgent {
+    private final ServerContext context;
+    private final LocalReplicas replicas;
+    private @Nullable FilePurge purge;
+    private long startVersion;
+
+    RetentionAgent(ServerContext context, LocalReplicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+    }
+
+    void handlePoll(int senderId, RetentionMessage.Poll poll) {
+        if (poll.startVersion() > startVersion) {
+            startVersion = poll.startVersion();
+            purge = null;
+        }
+        if (poll.startVersion() == startVersion) {
+            context.send(
+                    senderId, new RetentionMessage.Answer(poll, Objects.requireNonNullElse(advancePhase(poll), "")));
+        }
+    }
+
+    /** Returns what this server waits for, or null if it has completed the phase. */
+    private @Nullable String advancePhase(RetentionMessage.Poll poll) {
+        ClusterView view = context.view();
+        if (view.getDivergence() != null
+                || view.getOldestVersion() < poll.oldestVersion()
+                || view.getPlacement().epoch() < poll.placementEpoch()) {
+            return "is catching up";
+        }
+        RootReplica root = replicas.getRoot();
+        String wait = root == null || root.hasTrimmedDeltas(poll.startVersion())
+                ? null
+                : "is waiting for the shards to store their labels";
+        for (ShardReplica shard : replicas.getShards().values()) {
+            String shardWait = shard.handleRetentionPoll(poll);
+            wait = shardWait == null ? wait : "is " + shardWait + " on shard " + shard.getShardId();
+        }
+        if (wait != null || (purge != null && purge.isOutdated())) {
+            purge = null;
+        }
+        if (wait != null || poll.phase() != RetentionMessage.Phase.PURGE) {
+            return wait;
+        }
+        if (purge == null) {
+            purge = replicas.getHost().startPurge();
+        }
+        return purge.advancePurge();
+    }
+}

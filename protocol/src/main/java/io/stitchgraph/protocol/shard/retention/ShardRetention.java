@@ -1,0 +1,153 @@
+package io.stitchgraph.protocol.shard.retention;
+
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.RetentionMessage;
+import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.shard.label.DeltaFollower;
+import io.stitchgraph.protocol.shard.label.LabelStore;
+import io.stitchgraph.protocol.shard.leader.StageLeader;
+import io.stitchgraph.protocol.shard.log.EdgeOutbox;
+import io.stitchgraph.protocol.shard.log.ShardLog;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's part in retention. The labels and the edges follow the shard's log by themselves. A poll adds the work
+ * of the leader and the purge of the ban records, and finds out what is left. Owned by the event loop.
+ */
+public final class ShardRetention {
+    /** A piece of work that is repeated for each retention, and after each restore. */
+    private static final class Task {
+        boolean isStarted;
+        boolean isDone;
+    }
+
+    private final ServerContext context;
+    private final ShardLog log;
+    private final DeltaFollower follower;
+    private final LabelStore labels;
+    private final LongPredicate requestStoredEdges;
+    private @Nullable BaseJob baseJob;
+    private Task banPurge = new Task();
+    private Task filePurge = new Task();
+    private long startVersion;
+
+    /** requestStoredEdges returns whether the edge store has a version, and otherwise requests it. */
+    public ShardRetention(
+            ServerContext context, ShardLog log, DeltaFollower follower, LongPredicate requestStoredEdges) {
+        this.context = context;
+        this.log = log;
+        this.follower = follower;
+        this.requestStoredEdges = requestStoredEdges;
+        labels = follower.getLabels();
+        log.getBanDecisions()
+                .setObsoleteFilter((key, version) -> version <= labels.getBase().version()
+                        && labels.getIndex(0).isObsolete(key, version));
+    }
+
+    /** Starts what the log's last retention still requires. Called periodically. */
+    public void followLog() {
+        long oldestVersion = log.getStages().getRetention().oldestVersion();
+        if (log.isRestored() && oldestVersion > 0) {
+            follower.installBase(log.getStages());
+            log.getEdgeStore().dropHiddenEntries(oldestVersion);
+        }
+    }
+
+    public void stopLeading() {
+        if (baseJob != null) {
+            baseJob.close();
+            baseJob = null;
+        }
+    }
+
+    /** Called before the log's state is replaced, possibly by one with older files. */
+    public void resetPurge() {
+        banPurge = new Task();
+        filePurge = new Task();
+    }
+
+    /**
+     * Works on the phase of poll. Returns what the replica waits for, or null if it has completed that phase.
+     *
+     * @param leader null unless this replica leads
+     */
+    public @Nullable String handlePoll(RetentionMessage.Poll poll, @Nullable StageLeader leader) {
+        if (poll.startVersion() > startVersion) {
+            startVersion = poll.startVersion();
+            resetPurge();
+        }
+        followLog();
+        String wait = prepareReplica(poll);
+        if (wait == null && poll.phase() != RetentionMessage.Phase.PREPARE) {
+            wait = compactReplica(poll, leader);
+        }
+        if (wait == null && poll.phase() == RetentionMessage.Phase.PURGE) {
+            wait = runOnce(
+                            filePurge,
+                            onDone -> follower.deleteUnusedFiles(
+                                    log.getStages().getRetention(), () -> onDone.accept(true)))
+                    ? null
+                    : "deleting files";
+        }
+        return wait;
+    }
+
+    private @Nullable String prepareReplica(RetentionMessage.Poll poll) {
+        if (!log.isRestored()
+                || !requestStoredEdges.test(poll.startVersion())
+                || labels.getDurableVersion() < poll.startVersion()) {
+            return "catching up";
+        }
+        int shardCount = context.settings().shardCount();
+        if (context.view().getUpgradeVersion() != 0 && !log.getBackfill().isComplete(shardCount)) {
+            return "indexing the edges of earlier releases";
+        }
+        for (int destinationId = 0; destinationId < shardCount; destinationId++) {
+            Iterator<EdgeOutbox.Item> items =
+                    log.getShipping().getOutbox().getItems(destinationId).iterator();
+            if (items.hasNext() && items.next().entry().version() <= poll.startVersion()) {
+                return "shipping edges";
+            }
+        }
+        return null;
+    }
+
+    private @Nullable String compactReplica(RetentionMessage.Poll poll, @Nullable StageLeader leader) {
+        StageRequest.CommitRetention retention = log.getStages().getRetention();
+        if (baseJob != null && baseJob.isCommittedBy(retention)) {
+            stopLeading();
+        }
+        if (labels.getBase().version() < retention.baseVersion()) {
+            return "rebuilding its labels";
+        }
+        if (retention.oldestVersion() < poll.oldestVersion()) {
+
+            if (leader != null && baseJob == null) {
+                baseJob = new BaseJob(context, labels, leader, retention, poll.oldestVersion());
+            }
+            return "writing the labels of the oldest version";
+        }
+
+        boolean hasDroppedBans =
+                runOnce(banPurge, onDone -> log.getBanDecisions().dropObsoleteRecords(context.partitioner(), onDone));
+        return log.getEdgeStore().dropHiddenEntries(retention.oldestVersion()) && hasDroppedBans
+                ? null
+                : "rewriting its edges and bans";
+    }
+
+    /** Returns whether task is done. work passes false if it must be started again. */
+    private static boolean runOnce(Task task, Consumer<BooleanConsumer> work) {
+        if (!task.isStarted) {
+            task.isStarted = true;
+            work.accept(isDone -> {
+                task.isStarted = isDone;
+                task.isDone = isDone;
+            });
+        }
+        return task.isDone;
+    }
+}
