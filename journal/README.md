@@ -40,6 +40,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [A console for the giant component](investigation-console.md)
 - [Finding hubs without a scan or a counter](hubs.md)
 - [The removal operation](removal-operation.md)
+- [Retention: a base in the shard's log](retention.md)
 - [The times of versions](version-times.md)
 - [Expiry](expiry.md)
 - [The reasons of bans](ban-notes.md)
