@@ -1,12 +1,12 @@
 package io.stitchgraph.protocol.root.commit;
 
-import io.stitchgraph.protocol.api.Setting;
 import io.stitchgraph.protocol.api.VersionTime;
 import io.stitchgraph.protocol.coordinator.OperationLeader;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.RetentionState;
+import io.stitchgraph.protocol.operation.Setting;
 import io.stitchgraph.protocol.root.state.RootState;
 import java.time.Duration;
 import java.util.OptionalLong;
