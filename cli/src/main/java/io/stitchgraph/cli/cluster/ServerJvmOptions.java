@@ -21,6 +21,9 @@ public final class ServerJvmOptions {
 
     private static final long MIN_SERVER_MEBIBYTES = MemoryBudget.MIN_SERVER_BYTES >> 20;
 
+    /** What a server may allocate during a concurrent cycle that starts late. */
+    private static final long HEAP_HEADROOM_MEBIBYTES = 1024;
+
     /** A larger cluster on one machine is an experiment whose servers seldom fill their heaps, so it may overcommit. */
     private static final int MAX_CHECKED_SERVER_COUNT = 3;
 
@@ -73,12 +76,16 @@ public final class ServerJvmOptions {
                 "-XX:+ExitOnOutOfMemoryError",
                 // A write to the memory-mapped statistics file can wait for the disk inside a safepoint.
                 "-XX:-UsePerfData",
+                "-XX:+UseCompactObjectHeaders",
                 "-XX:ActiveProcessorCount=" + Math.max(1, Math.round(coreCount)),
                 "-Xmx" + heapMebibytes + "m",
                 "-Dio.netty.leakDetection.level=disabled"));
         if (serverCount < DENSE_SERVER_COUNT && coreCount >= MIN_OPTIMIZING_CORE_COUNT) {
             // Growing the heap stalls the allocating thread, so the collector aims to stay within the initial size.
-            long initialMebibytes = Math.min(Math.max(1024, (long) (coreCount * 512)), heapMebibytes / 2);
+            // Each cycle stalls the event loops for milliseconds, so that size is large (journal/saturation.md).
+            long initialMebibytes = Math.min(
+                    Math.max(1024, (long) (coreCount * 768)),
+                    Math.max(heapMebibytes / 2, heapMebibytes - HEAP_HEADROOM_MEBIBYTES));
             options.addAll(List.of(
                     "-XX:+UseZGC",
                     "-XX:SoftMaxHeapSize=" + initialMebibytes + "m",
@@ -100,7 +107,7 @@ public final class ServerJvmOptions {
                 options.add("-XX:CICompilerCount=3"); // Two optimizing threads, which is the default from 4 cores.
             }
         } else {
-            options.addAll(List.of("-XX:+UseSerialGC", "-XX:+UseCompactObjectHeaders", "-Xms32m", "-Xmn16m"));
+            options.addAll(List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmn16m"));
             if (coreCount < MIN_OPTIMIZING_CORE_COUNT) {
                 options.add("-XX:TieredStopAtLevel=1"); // Halves the CPU time of a start, and lowers peak throughput.
             }
