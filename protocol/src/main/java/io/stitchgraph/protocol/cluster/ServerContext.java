@@ -28,6 +28,10 @@ public record ServerContext(
         int loopIndex,
         int gatewayCount) {
     /** One millisecond. All durations in the protocol are in nanoseconds. */
+    private static final int MIN_STAGE_ENTRY_BYTES = 128 << 10;
+
+    private static final int STAGE_ENTRIES_PER_QUEUE = 64;
+
     public static final long MILLISECOND = 1_000_000;
 
     /** A power of two. */
@@ -70,6 +74,16 @@ public record ServerContext(
     /** Returns the bound on each queue of a replica. */
     public long getMaxQueueBytes() {
         return platform.memory().getBudget().getReplicaQueueBytes();
+    }
+
+    /**
+     * Returns the size of a full stage entry. A payment may wait for one, so it is small while the cluster serves checks.
+     * A larger one shares its syncs and round trips among more records: up to 1 MiB.
+     */
+    public int getStageEntryBytes() {
+        return view.hasChecks()
+                ? MIN_STAGE_ENTRY_BYTES
+                : (int) Math.max(MIN_STAGE_ENTRY_BYTES, getMaxQueueBytes() / STAGE_ENTRIES_PER_QUEUE);
     }
 
     public void send(int destinationId, Message message) {

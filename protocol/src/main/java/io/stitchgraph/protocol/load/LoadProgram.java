@@ -39,6 +39,8 @@ import io.stitchgraph.storage.edge.RemovalRule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleConsumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -134,9 +136,25 @@ final class LoadProgram implements JobProgram {
                     finishLabeling();
                 }
             };
-            new ReverseEntrySender(worker, stageCalls, partitioner, operationId, openCursor.get(), finishPart)
+            // The slower of the two parts decides when the labeling ends.
+            var shares = new double[2];
+            IntFunction<DoubleConsumer> reportShare = part -> share -> {
+                shares[part] = share;
+                worker.setProgress(Math.min(shares[0], shares[1]));
+            };
+            new ReverseEntrySender(
+                            worker,
+                            stageCalls,
+                            partitioner,
+                            operationId,
+                            openCursor.get(),
+                            reportShare.apply(0),
+                            finishPart)
                     .sendEntries();
-            labeler.labelEdges(openCursor, worker::setProgress, finishPart);
+            labeler.labelEdges(openCursor, reportShare.apply(1), () -> {
+                reportShare.apply(1).accept(1);
+                finishPart.run();
+            });
         });
     }
 

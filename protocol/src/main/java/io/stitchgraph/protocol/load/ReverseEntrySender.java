@@ -11,13 +11,13 @@ import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.storage.edge.EdgeCursor;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 
 /**
  * Appends the reverse entries of one shard's edges of a load to the stages of their targets' shards, so that the load's
- * commit makes both directions readable. It uses no barrier, and so can run beside the labeling. Each destination has one
- * call in flight while the next is filled. Owned by the worker's thread.
+ * commit makes both directions readable. It uses no barrier, and so can run beside the labeling. Each destination has
+ * calls in flight while the next is filled, and those of all destinations fit the worker's buffer. Owned by the worker's thread.
  */
 final class ReverseEntrySender {
     private static final int MIN_CALL_BYTES = 256;
@@ -27,12 +27,15 @@ final class ReverseEntrySender {
     private final Partitioner partitioner;
     private final long operationId;
     private final EdgeCursor edges;
+    private final DoubleConsumer onProgress;
     private final Runnable onDone;
     private final int callBytes;
     private final ByteWriter[] recordsByShard;
-    private final BitSet busyShardIds = new BitSet();
+    private final int maxCallCount;
+    private final int[] callCountsByShard;
+    private int callCount;
 
-    /** The shard whose records are full while its call is in flight, or -1. No edge is read until that call ends. */
+    /** The shard whose records are full while it has maxCallCount calls, or -1. No edge is read until one of those ends. */
     private int blockingShardId = -1;
 
     private boolean hasReadAll;
@@ -43,15 +46,19 @@ final class ReverseEntrySender {
             Partitioner partitioner,
             long operationId,
             EdgeCursor edges,
+            DoubleConsumer onProgress,
             Runnable onDone) {
         this.worker = worker;
         this.calls = calls;
         this.partitioner = partitioner;
         this.operationId = operationId;
         this.edges = edges;
+        this.onProgress = onProgress;
         this.onDone = onDone;
         callBytes = Math.clamp(
                 worker.getBufferBytes() / partitioner.getShardCount(), MIN_CALL_BYTES, StageCalls.CALL_BYTES);
+        maxCallCount = Math.max(1, worker.getBufferBytes() / partitioner.getShardCount() / callBytes);
+        callCountsByShard = new int[partitioner.getShardCount()];
         recordsByShard = new ByteWriter[partitioner.getShardCount()];
         Arrays.setAll(recordsByShard, _ -> new ByteWriter());
     }
@@ -65,6 +72,7 @@ final class ReverseEntrySender {
         for (int count = 0; count < Exchange.SLICE_SIZE; count++) {
             if (!edges.advanceEdge()) {
                 hasReadAll = true;
+                onProgress.accept(1);
                 IntStream.range(0, recordsByShard.length).forEach(this::sendRecords);
                 finishIfIdle();
                 return false;
@@ -82,19 +90,23 @@ final class ReverseEntrySender {
                 partitioner.hashKey(edges.getArray(), edges.getTargetOffset(), edges.getTargetLength()));
         edges.writeReverseRecord(recordsByShard[shardId]);
         if (recordsByShard[shardId].getLength() >= callBytes) {
-            blockingShardId = busyShardIds.get(shardId) ? shardId : -1;
+            // Edges are in the order of their sources' hashes.
+            long sourceHash = partitioner.hashKey(edges.getArray(), edges.getSourceOffset(), edges.getSourceLength());
+            onProgress.accept(0.5 + sourceHash / 0x1p64);
+            blockingShardId = callCountsByShard[shardId] == maxCallCount ? shardId : -1;
             sendRecords(shardId);
         }
         return blockingShardId < 0;
     }
 
     private void sendRecords(int shardId) {
-        if (busyShardIds.get(shardId) || recordsByShard[shardId].getLength() == 0) {
+        if (callCountsByShard[shardId] == maxCallCount || recordsByShard[shardId].getLength() == 0) {
             return;
         }
         Bytes records = Bytes.wrap(recordsByShard[shardId].toByteArray());
         recordsByShard[shardId].truncate(0);
-        busyShardIds.set(shardId);
+        callCountsByShard[shardId]++;
+        callCount++;
         worker.<Boolean>sendOnLoop(
                 records.length(),
                 onResult -> calls.appendReverseEntries(
@@ -111,7 +123,8 @@ final class ReverseEntrySender {
         if (!isStaged) {
             throw new JobException(JobFailure.Cause.UNAVAILABLE, "the load is not sealed on shardId=" + shardId);
         }
-        busyShardIds.clear(shardId);
+        callCountsByShard[shardId]--;
+        callCount--;
         if (hasReadAll) {
             sendRecords(shardId);
             finishIfIdle();
@@ -123,7 +136,7 @@ final class ReverseEntrySender {
     }
 
     private void finishIfIdle() {
-        if (busyShardIds.isEmpty()) {
+        if (callCount == 0) {
             onDone.run();
         }
     }

@@ -22,7 +22,6 @@ final class MergePolicy {
     private static final double MAX_IDLE_REDUNDANCY = 0.04;
     private static final double MAX_DEFERRED_REDUNDANCY = 0.4;
 
-    /** A full merge is deferred only while the disk has spare space for this many times the store. */
     private static final int MIN_SPARE_FACTOR = 4;
 
     private static final int FILES_PER_STORE = 32;
@@ -41,6 +40,11 @@ final class MergePolicy {
         this.isStage = isStage;
         fanIn = isStage ? 2 * FAN_IN : FAN_IN;
         maxTierRunCount = isStage ? 4 * FAN_IN : FAN_IN;
+    }
+
+    /** Returns whether a store of storeBytes may use additional space to save CPU time. */
+    static boolean hasAmpleSpace(long storeBytes, long spareBytes) {
+        return spareBytes / MIN_SPARE_FACTOR >= storeBytes;
     }
 
     /** Returns the size of the files that a flush or merge writes, in a store of storeBytes. */
@@ -86,7 +90,7 @@ final class MergePolicy {
     boolean canDeferFullMerge(List<FileRun> runs, boolean isIdle, long spareBytes) {
         return !isIdle
                 && runs.stream().noneMatch(FileRun::isLegacy)
-                && spareBytes / MIN_SPARE_FACTOR >= FileRun.sumFileBytes(runs)
+                && hasAmpleSpace(FileRun.sumFileBytes(runs), spareBytes)
                 && estimateExcessBytes(runs, MAX_DEFERRED_REDUNDANCY) <= limits.minFileBytes();
     }
 

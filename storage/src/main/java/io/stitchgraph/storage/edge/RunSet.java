@@ -156,7 +156,7 @@ final class RunSet {
 
     private void sortChunk(Chunk chunk) {
         // No request waits for the chunks of a stage.
-        Executor worker = isStage ? context.flushWorker : context.sortWorker;
+        Executor worker = isStage ? context.stageSortWorker : context.sortWorker;
         scope.submitTask(worker, () -> chunk.sortEdges(context.partitioner), _ -> {});
     }
 

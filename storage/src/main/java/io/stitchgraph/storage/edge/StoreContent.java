@@ -273,7 +273,9 @@ final class StoreContent {
     }
 
     void addStagedEdges(long stageId, byte[] array, int offset, int length) {
-        openStage(stageId).addEdges(0, array, offset, length, /* isSearched= */ false);
+        // Writing a repeat is faster than finding it, and an upload waits for both. Merges drop it later.
+        boolean omitsSearch = MergePolicy.hasAmpleSpace(runBytes, context.diskBudget.getSpareBytes());
+        openStage(stageId).addEdges(0, array, offset, length, omitsSearch);
     }
 
     List<Long> listStages() {

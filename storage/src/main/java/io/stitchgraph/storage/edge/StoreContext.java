@@ -37,6 +37,8 @@ final class StoreContext {
     final Executor repeatWorker;
     /** Foreground, because reads must sort whatever this worker has not sorted yet. */
     final Executor sortWorker;
+    /** Sorts the chunks of stages while flushWorker writes earlier ones. */
+    final Executor stageSortWorker;
     /** Writes chunks and checkpoints. */
     final Executor flushWorker;
     /** Merges, verifies, restores and deletes run files. */
@@ -69,6 +71,7 @@ final class StoreContext {
         largeSearchWorker = loop.createWorker(WorkerKind.BATCH);
         repeatWorker = loop.createWorker(WorkerKind.FOREGROUND);
         sortWorker = loop.createWorker(WorkerKind.FOREGROUND);
+        stageSortWorker = loop.createWorker(WorkerKind.BATCH);
         flushWorker = loop.createWorker(WorkerKind.BACKGROUND);
         mergeWorker = loop.createWorker(WorkerKind.BACKGROUND);
         namePrefix = createNamePrefix(platform);

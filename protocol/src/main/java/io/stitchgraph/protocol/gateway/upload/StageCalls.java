@@ -123,7 +123,7 @@ public final class StageCalls {
             return;
         }
         int count = 0;
-        for (int byteCount = 0; count < chunks.size() && byteCount < CALL_BYTES; count++) {
+        for (int byteCount = 0; count < chunks.size() && byteCount < context.getStageEntryBytes(); count++) {
             byteCount += chunks.get(count).length;
         }
         int nextIndex = firstIndex + count;

@@ -36,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  * by the event loop.
  */
 final class Uploads {
-    private static final int WINDOW_SLICE_COUNT = 16;
+    /** The window without checks has this share of a leader's queue: four of the largest stage entries. */
+    private static final int WINDOW_DIVISOR = 16;
+
     // Each attempt carries the slice to a leader that is overloaded already, so the pause doubles.
     private static final long FIRST_PAUSE_NANOS = 100 * MILLISECOND;
     private static final long MAX_PAUSE_NANOS = 3200 * MILLISECOND;
@@ -84,7 +86,7 @@ final class Uploads {
         filterWorker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);
         stageCalls = new StageCalls(context, services.dispatcher());
         admission = new Admission(context, "batches of bulk loads");
-        queue = new BulkQueue(context, services.checks(), WINDOW_SLICE_COUNT * BulkQueue.SLICE_COST);
+        queue = new BulkQueue(context, services.checks(), computeCost(context.getMaxQueueBytes() / WINDOW_DIVISOR));
         reportTask = new CoalescingTask(context, this::reportTallies);
     }
 
@@ -117,6 +119,10 @@ final class Uploads {
                 Admission.REQUEST_COST + batch.countHeapBytes(),
                 context.platform().memory().getBudget().getLargeRequestBytes(),
                 timeoutMillis);
+    }
+
+    private static long computeCost(long byteCount) {
+        return Math.ceilDiv(byteCount * BulkQueue.SLICE_COST, LoadBatch.MAX_SLICE_BYTES / 2);
     }
 
     private static String describeRefusal(@Nullable OperationRecord load) {
@@ -203,8 +209,7 @@ final class Uploads {
             runningCount += isRunning ? 1 : 0;
             for (int index = 0; index < sliceCount && !isDone(); index++) {
                 int sliceIndex = index;
-                long cost = Math.ceilDiv(
-                        slices.get(index).edges().getLength() * BulkQueue.SLICE_COST, LoadBatch.MAX_SLICE_BYTES / 2);
+                long cost = computeCost(slices.get(index).edges().getLength());
                 queue.submitSlice(this, (index + 1.0) / sliceCount, onEnd -> {
                     appendSlice(sliceIndex, onEnd, FIRST_PAUSE_NANOS);
                     return cost;

@@ -33,12 +33,11 @@ import org.jspecify.annotations.Nullable;
  * Logs the stage records of a shard's leader for one term: the calls of bulk loads and of the backfill, and the commits and drops that
  * follow from the root's decisions. Owned by the event loop.
  *
- * <p>Stage entries are small, and only one is in flight, so a payment shares the disk and the network with at most one.
+ * <p>Stage entries are small beside checks, and only one is in flight, so a payment shares the disk and the network with at most one.
  * The root learns only their positions, from reports that make no version. A call is answered once the root's cut
  * includes it, so whatever keeps a shard from continuing without an acknowledged write protects it too.
  */
 public final class StageLeader {
-    private static final int TARGET_ENTRY_BYTES = 128 << 10;
     /** The queue may take this fraction of what the shard's writes may, so that many loaders rarely fill it. */
     private static final int QUEUE_DIVISOR = 4;
 
@@ -226,7 +225,7 @@ public final class StageLeader {
         List<StageRequest.ShardRecord> records = new ArrayList<>();
         int byteCount = 0;
         for (Pending pending : queue) {
-            if (byteCount >= TARGET_ENTRY_BYTES
+            if (byteCount >= context.getStageEntryBytes()
                     || ((pending.record() instanceof StageRequest.AppendBackfill ? hasWriteBacklog : hasBacklog)
                             && pending.record().getPayloadBytes() > 0)) {
                 break;
