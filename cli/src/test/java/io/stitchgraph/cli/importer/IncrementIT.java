@@ -3,6 +3,7 @@ package io.stitchgraph.cli.importer;
 import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
 import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.cli.Main;
 import io.stitchgraph.cli.cluster.LocalCluster;
@@ -10,11 +11,13 @@ import io.stitchgraph.cli.cluster.TestPorts;
 import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.Removal;
 import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -143,13 +146,7 @@ class IncrementIT extends RestoreTestBase {
     void restoredClusterBecomesStandby() {
         client.writeBans(List.of("account:1"), false);
 
-        assertThat(Main.createCommandLine()
-                        .execute(
-                                "replicate",
-                                "--once",
-                                "--from=" + cluster.getUrls().getFirst(),
-                                "--to=" + copy.getUrls().getFirst()))
-                .isZero();
+        assertThat(replicateOnce()).isZero();
 
         assertThat(copyClient
                         .readComponent("account:1", ReadMode.stale(60_000))
@@ -157,6 +154,68 @@ class IncrementIT extends RestoreTestBase {
                         .banned())
                 .isFalse();
         assertThat(runSuccessfully(copy, "status").output()).contains("HEALTHY", "behind its source");
+    }
+
+    @Test
+    void standbyFollowsErasure() throws Exception {
+        assertThat(replicateOnce()).isZero();
+        long standbyVersion = copyClient.readReplication().version();
+        runRemoval(Removal.ofNodes(List.of("account:4"), true));
+        long erasureVersion = client.readVersion();
+        assertThat(replicateOnce()).isZero();
+        ReadMode beforeErasure = ReadMode.pinned(standbyVersion);
+        assertThat(copyClient
+                        .readComponent("account:4", beforeErasure)
+                        .component()
+                        .exists())
+                .isTrue();
+
+        runSuccessfully(cluster, "retain", String.valueOf(erasureVersion), "--yes");
+        assertThat(replicateOnce()).isZero();
+        assertThat(replicateOnce()).isZero();
+
+        List<OperationStatus> retentions = copyClient.listOperations().stream()
+                .filter(operation -> operation.kind().equals("retention"))
+                .toList();
+        assertThat(retentions)
+                .as("one after the restore, and one for the erasure")
+                .hasSize(2);
+        assertThat(copyClient
+                        .awaitOperation(retentions.getLast().operationId(), _ -> {})
+                        .state())
+                .isEqualTo(OperationStatus.State.DONE);
+        assertThatThrownBy(() -> copyClient.readComponent("account:4", beforeErasure))
+                .isInstanceOfSatisfying(
+                        StitchgraphException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.VERSION_EXPIRED));
+        client.writeEdges(List.of(new Edge("account:1", "card:8")));
+        assertThat(replicateOnce()).isZero();
+        runSuccessfully(copy, "cluster", "promote");
+        ExportedGraph.readFrom(copyClient, ReadMode.FRESH)
+                .assertEqualTo(ExportedGraph.readFrom(client, ReadMode.FRESH));
+    }
+
+    @Test
+    void refusesIncrementAndStandbyBehindRetention() throws Exception {
+        assertThat(replicateOnce()).isZero();
+        client.writeBans(List.of("account:1"), false);
+        runSuccessfully(cluster, "erase", "account:4", "--now", "--yes");
+
+        assertThat(runCommand(cluster, "export", "--after-version=" + baseVersion)
+                        .error())
+                .contains("VERSION_EXPIRED");
+        assertThat(replicateOnce()).isEqualTo(1);
+        assertThat(copyClient.readReplication().sourceVersion()).isEqualTo(baseVersion);
+    }
+
+    /** Returns the exit code. */
+    private int replicateOnce() {
+        return Main.createCommandLine()
+                .execute(
+                        "replicate",
+                        "--once",
+                        "--from=" + cluster.getUrls().getFirst(),
+                        "--to=" + copy.getUrls().getFirst());
     }
 
     private void runRemoval(Removal removal) {

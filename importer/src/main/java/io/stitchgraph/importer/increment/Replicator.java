@@ -99,7 +99,7 @@ public final class Replicator {
         ClusterStatus status = readSourceStatus();
         if (isSourceIdle && !isResumed && source.readVersion() == afterVersion) {
             var start = new IncrementRecord.Start(before.clusterId(), afterVersion, afterVersion, IncrementPart.ALL);
-            return new Progress(finishIncrement(beginIncrement(start, before.timeMillis()), status), 0);
+            return new Progress(finishIncrement(beginIncrement(start, before.timeMillis()), before, status), 0);
         }
         boolean isParallel = expectsLargeIncrement;
         IncrementWriter writer;
@@ -120,7 +120,18 @@ public final class Replicator {
         }
         expectsLargeIncrement = isResumed || afterVersion == 0 || edgeCount >= MIN_PARALLEL_EDGE_COUNT;
         isSourceIdle = edgeCount == 0;
-        return new Progress(finishIncrement(writer, status), edgeCount);
+        return new Progress(finishIncrement(writer, before, status), edgeCount);
+    }
+
+    /**
+     * After a retention on the source, ends the standby's history too, which purges the erased keys. standby is the state before the
+     * current increment, whose afterVersion the source still had. Finishing it records sourceOldestVersion, so a failure in
+     * between only repeats the retention. A restored cluster has recorded none, and may have imported an erasure.
+     */
+    private void followRetention(ReplicationStatus standby, long sourceOldestVersion) {
+        if (standby.sourceVersion() > 0 && sourceOldestVersion > standby.sourceOldestVersion()) {
+            target.startRetention(standby.version());
+        }
     }
 
     private IncrementWriter beginIncrement(IncrementRecord.Start start, long readTimeMillis) {
@@ -130,7 +141,8 @@ public final class Replicator {
         return writer;
     }
 
-    private ReplicationStatus finishIncrement(IncrementWriter writer, ClusterStatus status) {
+    private ReplicationStatus finishIncrement(IncrementWriter writer, ReplicationStatus before, ClusterStatus status) {
+        followRetention(before, status.oldestVersion());
         return writer.finishIncrement(/* continues= */ false, status.oldestVersion());
     }
 
