@@ -4,7 +4,7 @@
 - **Symptom.** With a damaged run in each edge store, the shard had no leader, so the root's audit refused every read. With three histories that were
   damaged at the same versions and had no snapshot, reads got `503 shard 0 lacks the labels after version=V`.
 - **Cause.** A repair copied a peer's deltas or its whole checkpoint, and no peer had them.
-- **Fix.** [Four repairs](../../docs/internals/replication.md#damage-on-every-replica). Replicas have different run files but the same edge order, so they
+- **Fix.** [Four repairs](../../docs/internals/damage.md#damage-on-every-replica). Replicas have different run files but the same edge order, so they
   exchange ranges of sort keys. A checksum that has located a bit has too little strength left to prove the result: for a frame of 16 KiB, other damage
   passes once in 32,768 cases. So a run's correction must also pass its second checksum, and a frame's must equal a peer's.
 - **A second cause** showed in 3 of 12 seeds with running servers. The first replica to find its damage deleted its checkpoint to make room for a peer's, because
