@@ -66,6 +66,10 @@ public final class Election {
     private long campaignNanos;
 
     private boolean isElectionInProgress;
+
+    /** Whether this replica has voted for a peer, and has not heard of a leader since. */
+    private boolean hasOpenVote;
+
     private boolean hasYielded;
     private boolean hasStaleVoteRequest;
     private int preVoteCount;
@@ -181,6 +185,7 @@ public final class Election {
                 // A pre-vote of this replica that is still open would depose the winner, and then lose for its shorter
                 // log.
                 abandonCampaign();
+                hasOpenVote = true;
             }
         }
     }
@@ -206,6 +211,7 @@ public final class Election {
         if (core.getLeaderId() != NO_LEADER) {
             lastLeaderId = core.getLeaderId();
             wasEligible = false;
+            hasOpenVote = false;
             leaderlessTermCount = 0;
             return;
         }
@@ -217,9 +223,10 @@ public final class Election {
         if (!wasEligible) {
             wasEligible = true;
             preVoteCount = 0;
-            isElectionInProgress = false;
             hasYielded = false;
-            campaignNanos = now + getRankDelayNanos();
+            // A replica can vote before it may campaign, and must then still wait for that election.
+            isElectionInProgress = hasOpenVote && campaignNanos - now > 0;
+            campaignNanos = (isElectionInProgress ? campaignNanos : now) + getRankDelayNanos();
         }
         if (hasNewTerm) {
             awaitElection(leaderlessTermCount++);

@@ -3,6 +3,7 @@ package io.stitchgraph.replication.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.replication.ElectionHints;
 import io.stitchgraph.replication.TestCluster;
 import io.stitchgraph.replication.message.Message;
 import io.stitchgraph.replication.message.Message.VoteKind;
@@ -15,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +145,39 @@ class ElectionTest {
         cluster.runForMillis(20);
         assertThat(votes).extracting(VoteResponse::term).containsExactly(2);
         assertThat(cluster.getReplica(2, 0).getTerm()).isEqualTo(2);
+    }
+
+    @Test
+    void waitsForElectionInWhichItVotedBeforeItCouldCampaign() {
+        TestCluster cluster = TestCluster.createGroup(1, 3).startAll();
+        List<VoteResponse> votes = new ArrayList<>();
+        List<VoteRequest> preVotes = new ArrayList<>();
+        var mayCampaign = new AtomicBoolean();
+        cluster.getReplica(2, 0).setElectionHints(new ElectionHints() {
+            @Override
+            public boolean mayCampaign() {
+                return mayCampaign.get();
+            }
+        });
+        cluster.simulation.getNetwork().setFilter((senderId, receiverId, frame) -> {
+            Message message = TestCluster.decodeMessage(frame);
+            if (senderId == 2 && message instanceof VoteResponse response && response.isGranted()) {
+                votes.add(response);
+            } else if (senderId == 2 && message instanceof VoteRequest request) {
+                preVotes.add(request);
+            }
+            // Server 2 does not hear who has won.
+            return receiverId != 2 || message instanceof VoteRequest;
+        });
+        cluster.getReplica(0, 0).transferLeadership(1);
+        cluster.waitUntil("the vote of server 2", () -> !votes.isEmpty());
+        cluster.runForMillis(1);
+
+        mayCampaign.set(true);
+        cluster.runForMillis(110);
+        assertThat(preVotes).isEmpty();
+        cluster.runForMillis(500);
+        assertThat(preVotes).isNotEmpty();
     }
 
     @Test
