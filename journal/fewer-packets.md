@@ -47,6 +47,12 @@ Release 0.5.0 has 1,053,000 frames between 200 servers, so the last row is 0.28 
 - The workers, which store the edges and search for repeats, took 2.4 of the servers' 45.8 cores. The event loop's share of that work was not separated. The graph was small, so merges cost less than they would later.
 - Relays were not run on these machines. Without them the simulation's write is 3 ms shorter.
 
+On [a noisier set](where-the-time-goes.md#against-050), whose round trip at p99 rose by a third between the runs, these changes left the write's p99 as it was, and a read's median rose from 22 to 30 ms.
+
+On one machine nothing should change, because pacing needs a round trip of 1 ms. Six saturated servers and their load generator on eight cores served 40,000, 49,500 and 46,600 edges/s before the turns, and 38,500, 51,800 and 42,800 with them.
+
+The clients hedged 4 to 5% of their writes in these runs, nearly their whole budget, although the delay follows the 98th percentile. It probably falls too quickly between slow periods. That was not changed, because earlier hedges may also shorten the p99.
+
 ## On 200 servers
 
 A shard's entry has one or two payments there, so a second entry in flight costs nearly as many frames as the first. With one, as in 0.5.0, `TrafficMeter 200 300000 40000 --delay-micros 300` has 980,000 frames instead of 1,063,000, and writes take 27.8 / 35.6 ms instead of 27.3 / 34.9. On real machines the second entry had [gained nothing](write-path.md#each-change-alone), so a cluster with relays has one again.
@@ -109,8 +115,10 @@ A second, confirmed cut would restore those. But the stitcher is sequential, so 
 | Before | 35% | 1,305 | 593 |
 | Admission by estimated pairs | 2.5% | 1,416 | 591 |
 | and no early lookups without digests | 2.0% | 1,196 | 217 |
+| and a lower charge for edges without pairs, on a later commit | 0.4% | 1,132 | 170 |
 
-- **Admission was the limit.** A gateway's share of the root's window is about 2,600 pairs, and a batch counted as 1,000 until it was looked up, although 120 of its edges are pairs. It now counts as much as the last batches did afterwards. One batch with many pairs raises the estimate at once, and the admitted batches are then charged in full. At worst each gateway has admitted 8,192 edges by then. Some of those expire, and only because a window of others has succeeded.
+- **Admission was the limit.** A gateway's share of the root's window is about 2,600 pairs, and a batch counted as 1,000 until it was looked up, although 120 of its edges are pairs. It now counts as much as the last batches did afterwards. One batch with many pairs raises the estimate at once, and the admitted batches are then charged in full. At worst each gateway has admitted 12,288 edges by then. Some of those expire, and only because a window of others has succeeded.
 - **Every fresh read looked its keys up twice,** because the versions of a burst are too large for digests.
-- **The next limit is the link of the root's leader.** It sent 70 MB/s in that run, half of it the root's log, and 87 on the faster network. A real machine's has reached [68 to 80](many-machine-runs.md#saturation).
+- **The next limit is the link of the root's leader.** It sent 70 to 77 MB/s in those runs, half of it the root's log, and 87 on the faster network. A real machine's has reached [68 to 80](many-machine-runs.md#saturation).
+- **On real machines** the third row served [2.23 million edges/s](where-the-time-goes.md#against-050), which misses the target. That closed loop had 672 requests in flight at a mean of 301 ms, and 3 million needs 900. A gateway held only 7 typical batches, and the p99 of 1.4 s suggests refusals with their wait of 1 s. It now holds 11, and `bin/scale-run` keeps 6 in flight for each instead of 4.
 - The simulation charges no CPU time. At the measured 35 µs for an edge of a batch, each server needs 0.6 cores more (extrapolated).

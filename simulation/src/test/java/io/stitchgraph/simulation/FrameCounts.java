@@ -1,6 +1,7 @@
 package io.stitchgraph.simulation;
 
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.link.FrameRouter;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
@@ -34,6 +35,10 @@ final class FrameCounts {
     }
 
     void addFrame(byte[] frame) {
+        if (FrameRouter.isIndirectFrame(frame, frame.length)) {
+            countsByType.merge("Indirect", 1.0, Double::sum);
+            return;
+        }
         var reader = new ByteReader(frame);
         reader.readByte(); // The wire version.
         Set<String> types = new TreeSet<>();

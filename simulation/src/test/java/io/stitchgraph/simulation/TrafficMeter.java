@@ -9,6 +9,7 @@ import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.link.FrameRouter;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.testkit.NetworkConditions;
@@ -238,7 +239,7 @@ public final class TrafficMeter {
         long[] sentBytes = new long[serverCount];
         cluster.getNetwork().setFilter((senderId, receiverId, frame) -> {
             frameTypes.addFrame(frame);
-            if (senderId == rootLeaderId) {
+            if (senderId == rootLeaderId && !FrameRouter.isIndirectFrame(frame, frame.length)) {
                 frameTypes.addRootBytes(frame);
             }
             sentBytes[senderId] += frame.length;
