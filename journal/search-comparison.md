@@ -37,6 +37,15 @@ A profile of the three servers at 101,000 searches a second has 60 µs of CPU fo
 
 Neo4j follows record pointers in its own page cache, while each of our hops is a system call and a search in a packed block.
 
+## With the replicas' caches read by the gateway
+
+Two single runs on the idle machine, after [the second pass](search-cost.md): 169,680 searches a second with its first change (steps of 8 s), and 163,579 at e344edb6 (6 s). Neo4j, just before the second, had 10,792 over Bolt,
+53,625 with embedded Cypher and 300,116 in Java. So the ratios are 15, 3.05 and 0.55. Neo4j's embedded rates are a third to a half higher than above, and Bolt may still not be warm. The target is met by a
+margin that one run does not establish, and the goal only against Bolt.
+
+A profile on busy cores then had 54% of the servers' time on the three protocol loops, 30% on the HTTP threads and 16% on the workers. The search itself is 40% of those loops, and 16 points of that are the two cache misses of each record.
+Ten times Cypher would need 15 µs of CPU for a whole request, which is about what the HTTP threads take alone.
+
 ## Choices
 
 - Cypher with `SHORTEST 1` served 36,761 searches a second on 4 busy cores, and sorting all paths by length 15,268. The comparison uses the first.

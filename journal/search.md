@@ -28,7 +28,7 @@ microseconds that the stores' workers spend on searches for each payment. Other 
 | One task for the reads of a loop iteration, and seeks by source | 35 | At 100,000 edges/s. The gateway's part is 13. |
 | Cache of small nodes on the replica | 18 | The same load. The graph fits that cache; one that does not gains only on its busy nodes. |
 
-The cache on the replica needs no invalidation, because it asks the runs whether the node has an entry after the cached version. One on the gateway would also save the round trips, but every gateway
+At that stage the cache on the replica needed no invalidation, because it asked the runs whether the node has an entry after the cached version. One on the gateway would also save the round trips, but every gateway
 would need the keys of all new edges.
 
 ## Latency
@@ -50,7 +50,7 @@ Each cell has the write-then-check latencies of three runs in turn, in ms. No re
 | Lag up to 2 s, on the protocol loop and without the replica's cache | 4c2b8a68 | 206, 819, 1,273 | 393, 1,583, 1,814 | 407, 1,605, 1,844 | 17 to 19 |
 
 The last row is from an earlier series with steps of 6 s, and served only 219,000 to 281,000 edges/s. **Both targets are missed:** the stale p99 is 3.3 times that without a search instead of 1.5, and the
-fresh one 59 ms instead of 50. The stale median is 1.7 times. In the stale runs the p99 of plain reads also rises, from 4 to between 9 and 25 ms, so whole loops stall. Their cause has not been found.
+fresh one 59 ms instead of 50. The stale median is 1.7 times. In the stale runs the p99 of plain reads also rises, from 4 to between 9 and 25 ms, so whole loops stall. [The second pass](search-cost.md) looked for the cause.
 
 ## Wrong guesses
 
@@ -67,4 +67,4 @@ took 5.8 s or more, and some reached their timeout of 7 s. Without checks one ta
 
 A fresh search waits for about six more commits: the origin's assignment, the end of the open round, the shipment and its report, the progress, and the destination's assignment. It could instead search a shipped version beside the commit,
 and then ask every shard's leader whether its log has an edge at the expanded nodes between the two versions. That is one round trip. It needs an index of the recent edges by key on each leader, and a call to every shard,
-which suits 6 shards and not 181.
+which suits 6 shards and not 181. It would also cost about as much as a second search, on top of a stale p99 that is already near the goal of 15 ms.

@@ -1,0 +1,64 @@
+# The cost of a search, and searches in a dense giant
+
+## Where the time went
+
+The load is that of [the first pass](search.md#latency): six servers on 24 vCPUs, 300,000 edges/s of the profile `hubs`, and 83,000 stale searches a second. Each thread's time is from `schedstat`.
+
+| Suspect | Measurement | Verdict |
+| --- | --- | --- |
+| The host | The same build had a p99 of 12 to 19 ms in six steps of 5 s when the host withheld under 1 s, and 900 to 2,500 ms when it withheld 430 s. Without searches it had 31 to 1,600 ms at 390 s. | It decides the tail. The first pass did not record it. |
+| ZGC | With a heap of 12 GiB and almost no collections the p99 was 14 to 28 ms. | No |
+| The ban filter | No load in any measured step | No |
+| The compiler | C2 took 0.9 cores in the first step and 0.3 in the fifth, as without searches. The p99 of the first step was 19 ms, and that of the others 12 to 16. | A small part |
+| The workers | 4.5 to 5.4 cores instead of 0.6, and as long again in the run queue. The p50 of plain reads rose from about 1.1 to 1.5 ms. | The main cost |
+
+A profile of three servers had 32% of the workers' time in testing and copying cached nodes, 21% in waiting for and waking to tasks, and only 17% in reading nodes. So a hit cost almost as much as a miss.
+
+**The limit.** A search expands 6.5 nodes besides 4 known hubs. From memory that is two cache misses each, or about 2 µs in all. With half of the shards on other servers it also needs up to three round trips.
+On 200 machines nearly every node is on another server, so a search is about 11 frames (calculated). Sending the second level with the write's lookups would save two of them.
+
+## Changes
+
+| Change | Commit | Gain by itself |
+| --- | --- | --- |
+| Added entries mark their slot of the replica's cache. A hit is answered on the loop, and on the own server without a call. | efb81b8b | Workers 3.0 cores instead of 4.5 to 4.8, servers 17.2 instead of 19.3, and half of the reads without a call. The host was noisier in the later runs. `/v1/paths` 170,000 a second instead of 101,000. |
+| Searches in the server's warm-up | With it | None that shows: C2 still takes 0.8 to 0.9 cores in the first step. |
+| No read of a key that the write's lookups found absent; own edges encoded on demand | e22b5d1c | Not measured alone. Together with the changes below, reads for each search fell from 6.0 to 5.7, and the workers stayed at 3.0 to 3.1 cores in earlier steps. |
+
+The three runs of the result in `docs/performance.md` were all disturbed by the host. The one quiet stale step had 5.5 / 14.8 ms, against 3.8 to 4.0 / 9.0 to 9.6 in the quiet steps without a search. That is 1.6 times, and no better than the quiet run
+before the changes. **So the CPU gain is measured, and a gain in latency is not.**
+
+**What stands in the way.** The workers' 2.4 extra cores are now misses: the first read of a node on each replica, and the first after each new edge. In a profile, 33% of the workers' time reads nodes, 24% sorts unflushed edges for those reads, and 26% is handoffs.
+The HTTP threads run tasks for 59% of their time instead of 27%, mostly in cache misses, and every check waits on them. Not tried: adding a new edge to its cached record, and one polling worker for all stores of a server.
+
+## A dense giant
+
+**The problem.** On nine machines of 4 vCPUs with 250 million edges each, at 15,000 edges/s, 97% of the searches in the default profile's giant failed, and listings starved. That giant is a random graph with about 15 edges at each node and a ban at one node
+in 4,096. A search read a whole level, or 2,048 nodes of it, before it tested any: about 1,150 reads where 300 reach the first ban (both calculated). All searches shared the workers equally, so nearly all work was for searches that later failed, and hedges repeated it.
+A read took about 100 µs there, of which 20% was the filters and 50% the seeks in the runs of a load that was still being merged.
+
+Three servers on 7 cores of a busy machine, with `--merge-share 0.13 --repeat-share 0 --giant-share 0.22 --nearest-ban`, one run each and steps of 8 s. The servers have two processors each, so their gateways are on the protocol loops. Latencies are p50 / p99 in ms.
+
+| Build | Preload | Edges/s | Writes | Plain reads | Searches |
+| --- | --- | --- | --- | --- | --- |
+| With only the cache above | 8 million | 6,000 | 1,219 / over 5,000 | 372 / 1,779 | 810 nodes each |
+| | | 20,000 | Only 4,000 edges/s served | 1,240 / 6,021 | |
+| e344edb6 | 8 million | 6,000 | 11 / 70 | 3.8 / 24 | 420 nodes each, and none failed |
+| | | 20,000 | 27, with all edges served | 9.0 / 32 | About half refused |
+| Slices and the window, urgent up to 128 reads (251065b6) | 12 million | 30,000 | 44 to 71 | 15 / 46; 25 / 124 | 7,600 and 10,000 of about 28,000 refused |
+| The same with a third of the loop (90d49b53) | 12 million | 30,000 | 46 to 58 | 18 / 56; 22 / 70 | 10,700 and 10,500 refused |
+
+- Testing each slice halves the nodes of a search. The window removes the collapse. Their latencies were not measured apart.
+- The limit on the loop's time showed no clear gain in that pair, and costs goodput. The searches of up to 128 reads, which nothing bounded, took more of the workers than the large ones, so the threshold became 48. The limit stays because the window alone does not bound work that comes from caches.
+- The later hedge of large searches was not measured alone. Hedges fell from 13,000 in a step to under 10 with all changes.
+
+### Not built: a filter of the bans' neighbors
+
+If each gateway had a Bloom filter of the nodes next to a ban, a search would end one level earlier: about 30 reads instead of 300 in the dense giant (calculated). To be exact, the filter needs every edge up to the search's version at every node that is banned at the
+write's version. So each shard would list new edges at its banned nodes, each gateway would poll all shards, and a ban of the last milliseconds would cost a round trip after the commit. Four million bans make about 60 million keys, or 75 MB on each gateway.
+An omission would be a false `found: false`. As a mere hint for the order of reads it is safe, but saves only a factor of 2.4. Distance bounds on the nodes do not help in this graph, because nearly every node has a ban within four hops.
+
+## A hub of 10 million edges
+
+Three servers on 8 cores got the hub by ordinary writes, beside one of 1,001 edges. Searches from a neighbor of each alternated, with `maxDegree` rising from 3 to 399 so that no cache could answer. At limits of 20 to 59, their medians over HTTP were 1.09 and 1.10 ms.
+A search from the hub itself gave up after 61 ms, and one to a target beside it took 3 to 5 ms.
