@@ -21,11 +21,11 @@ On 200 machines nearly every node is on another server, so a search is about 11 
 
 | Change | Commit | Gain by itself |
 | --- | --- | --- |
-| Added entries mark their slot of the replica's cache. A hit is answered on the loop, and on the own server without a call. | efb81b8b | Workers 3.0 cores instead of 4.5 to 4.8, servers 17.2 instead of 19.3, and half of the reads without a call. The host was noisier in the later runs. `/v1/paths` 170,000 a second instead of 101,000. |
+| Added entries mark their slot of the replica's cache. A hit is answered on the loop, and on the own server without a call. | efb81b8b | Workers 3.0 cores instead of 4.5 to 4.8, servers 17 to 18 instead of 19.3, and half of the reads without a call. The host was noisier in the later runs. `/v1/paths` 170,000 a second instead of 101,000. |
 | Searches in the server's warm-up | With it | None that shows: C2 still takes 0.8 to 0.9 cores in the first step. |
 | No read of a key that the write's lookups found absent; own edges encoded on demand | e22b5d1c | Not measured alone. Together with the changes below, reads for each search fell from 6.0 to 5.7, and the workers stayed at 3.0 to 3.1 cores in earlier steps. |
 
-The three runs of the result in `docs/performance.md` were all disturbed by the host. The one quiet stale step had 5.5 / 14.8 ms, against 3.8 to 4.0 / 9.0 to 9.6 in the quiet steps without a search. That is 1.6 times, and no better than the quiet run
+The three runs of the result in `docs/performance.md` were all disturbed by the host. The best stale step had 5.5 / 14.8 ms, against 3.8 to 4.0 / 9.0 to 9.6 in the quiet steps without a search. That is 1.6 times, and no better than the quiet run
 before the changes. **So the CPU gain is measured, and a gain in latency is not.**
 
 **What stands in the way.** The workers' 2.4 extra cores are now misses: the first read of a node on each replica, and the first after each new edge. In a profile, 33% of the workers' time reads nodes, 24% sorts unflushed edges for those reads, and 26% is handoffs.
@@ -41,9 +41,9 @@ Three servers on 7 cores of a busy machine, with `--merge-share 0.13 --repeat-sh
 
 | Build | Preload | Edges/s | Writes | Plain reads | Searches |
 | --- | --- | --- | --- | --- | --- |
-| With only the cache above | 8 million | 6,000 | 1,219 / over 5,000 | 372 / 1,779 | 810 nodes each |
+| With only the cache above | 8 million | 6,000 | 1,219 / over 5,000 | 372 / 1,779 | 820 to 870 nodes each |
 | | | 20,000 | Only 4,000 edges/s served | 1,240 / 6,021 | |
-| e344edb6 | 8 million | 6,000 | 11 / 70 | 3.8 / 24 | 420 nodes each, and none failed |
+| e344edb6 | 8 million | 6,000 | 11 / 70 | 3.8 / 24 | 410 to 440 nodes each, and none failed |
 | | | 20,000 | 27, with all edges served | 9.0 / 32 | About half refused |
 | Slices and the window, urgent up to 128 reads (251065b6) | 12 million | 30,000 | 44 to 71 | 15 / 46; 25 / 124 | 7,600 and 10,000 of about 28,000 refused |
 | The same with a third of the loop (90d49b53) | 12 million | 30,000 | 46 to 58 | 18 / 56; 22 / 70 | 10,700 and 10,500 refused |
