@@ -191,7 +191,7 @@ class ClusterCommandsTest {
         assertThat(ServerJvmOptions.chooseOptions(1, 8, 16_384, List.of())).contains("-XX:+UseZGC");
         assertThat(ServerJvmOptions.chooseOptions(1, 8, 16_384, List.of("-XX:+UseG1GC")))
                 .doesNotContain("-XX:+UseZGC")
-                .contains("-Xms2048m")
+                .contains("-Xms3072m")
                 .noneMatch(option -> option.contains("residentHeap"))
                 .endsWith("-XX:+UseG1GC");
     }
