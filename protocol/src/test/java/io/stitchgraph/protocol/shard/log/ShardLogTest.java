@@ -11,12 +11,15 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.protocol.shard.ban.BanDecisionStore;
 import io.stitchgraph.protocol.shard.shipping.UnshippedEdges;
 import io.stitchgraph.protocol.shard.stage.ChunkFile;
@@ -267,15 +270,11 @@ class ShardLogTest {
     }
 
     private static ShardLog createLog(Platform platform, Partitioner partitioner, int shardId, String scratchName) {
+        var settings = ClusterSettings.createDefault(
+                1, partitioner.getShardCount(), List.of(new ServerAddress(0, "host:1", "http://host", "host", "zone")));
+        var view = new ClusterView(0, settings, PlacementPlanner.createFoundingPlacement(settings));
         return new ShardLog(
-                new ServerContext(
-                        0,
-                        platform,
-                        ClusterSettings.createDefault(1, partitioner.getShardCount(), List.of()),
-                        partitioner,
-                        null,
-                        null,
-                        new long[0]),
+                new ServerContext(0, platform, settings, partitioner, null, view, new long[0]),
                 shardId,
                 platform.dataDirectory().openDirectory(scratchName),
                 _ -> {},
