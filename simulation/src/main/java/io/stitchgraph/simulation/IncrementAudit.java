@@ -67,8 +67,9 @@ final class IncrementAudit {
 
     /** Returns the number of the increment's lines about removals. */
     long checkRandomIncrement() {
-        long first = client.getVersions().drawReadableVersion(random);
-        long second = client.getVersions().drawReadableVersion(random);
+        long oldestVersion = client.getVersions().getRequestedOldestVersion();
+        long first = Math.max(oldestVersion, client.getVersions().drawReadableVersion(random));
+        long second = Math.max(oldestVersion, client.getVersions().drawReadableVersion(random));
         return checkIncrement(
                 Math.min(first, second), random.nextBoolean() ? Math.max(first, second) : client.getObservedVersion());
     }

@@ -69,6 +69,32 @@ class RetentionTest {
     }
 
     @Test
+    void repairsHistoryGapThatContainsTheBaseVersion() {
+        removals.writeEdges(createStar("hub:", 30));
+        long oldest = removals.writeEdges(createStar("other:", 30));
+        removals.writeEdges(createStar("later:", 30));
+        script.runFor(Duration.ofSeconds(2));
+        Retainer retainer = startRetention(oldest);
+        script.cluster.waitUntil(
+                () -> "a shard has committed its base",
+                TIMEOUT,
+                () -> IntStream.range(0, 3)
+                        .anyMatch(shardId -> new DiskEditor(script.getServer(0).getDisk())
+                                        .listPaths("history/" + shardId + "/base-.*")
+                                        .size()
+                                == 1));
+        script.getServer(2).pause();
+        script.runFor(Duration.ofSeconds(10));
+        var disk = new DiskEditor(script.getServer(2).getDisk());
+        for (String path : disk.listPaths("history/.*/deltas")) {
+            disk.writeFile(path, new byte[disk.readFile(path).length]);
+        }
+        script.getServer(2).resume();
+        waitForEnd(retainer);
+        restartAndAudit();
+    }
+
+    @Test
     void refusesAFutureVersionAndRepeatsAnEarlierOne() {
         long version = removals.writeEdges(createStar("hub:", 3));
         assertThat(removals.<OperationStatus>callOperations((operations, callback) ->

@@ -130,6 +130,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
 
     /** Starts to replace the labels up to the base that stages has, unless that is running or done. */
     public void installBase(ShardStages stages) {
+        repair.setBaseVersion(stages.getRetention().baseVersion());
         baseInstaller.installBase(stages);
     }
 

@@ -26,6 +26,7 @@ final class HistoryRepair {
     private int attemptIndex;
     private boolean isStoring;
     private long fetchNanos;
+    private long baseVersion;
     private DeltaSources.@Nullable Fetch unansweredFetch;
 
     HistoryRepair(ServerContext context, LabelResources resources, LabelStore labels, DeltaSources sources) {
@@ -43,6 +44,16 @@ final class HistoryRepair {
         task.runWithin(RETRY_NANOS);
     }
 
+    /** Takes the version of the last base in the shard's log. The peers may no longer have the blocks up to it. */
+    void setBaseVersion(long version) {
+        baseVersion = version;
+    }
+
+    /** Returns the version after which the blocks of gap are fetched. The base replaces the rest of the gap. */
+    private long getFetchVersion(DeltaHistory.Gap gap) {
+        return baseVersion < gap.lastVersion() ? Math.max(baseVersion, gap.afterVersion()) : gap.afterVersion();
+    }
+
     /** Stores update and returns true if it begins at a gap. */
     boolean handleFetchedUpdate(int senderId, @Nullable ShardUpdate update) {
         if (unansweredFetch != null && unansweredFetch.sourceId() == senderId && unansweredFetch.isAnsweredBy(update)) {
@@ -52,7 +63,7 @@ final class HistoryRepair {
             return false;
         }
         boolean fillsGap = !update.blocks().isEmpty()
-                && labels.listPassedGaps().stream().anyMatch(gap -> gap.afterVersion() == update.baseVersion());
+                && labels.listPassedGaps().stream().anyMatch(gap -> getFetchVersion(gap) == update.baseVersion());
         TransferLimiter.Permit permit = limiter.createPermit(() -> {});
         if (fillsGap && !isStoring && permit.tryAcquire()) {
             isStoring = true;
@@ -94,7 +105,7 @@ final class HistoryRepair {
         List<DeltaHistory.Gap> gaps = labels.listPassedGaps();
         if (!gaps.isEmpty()) {
             DeltaHistory.Gap gap = gaps.get(attemptIndex / sources.countSources() % gaps.size());
-            unansweredFetch = sources.sendFetch(attemptIndex, gap.afterVersion());
+            unansweredFetch = sources.sendFetch(attemptIndex, getFetchVersion(gap));
             fetchNanos = context.getNanoTime();
             scheduleRepair();
         }

@@ -13,7 +13,9 @@ import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.Neighborhood;
 import io.stitchgraph.storage.edge.ReadPriority;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,10 @@ final class BareNodeScan {
     private final EdgeStore edgeStore;
     private final long version;
     private final Consumer<@Nullable Slice<BareNode>> callback;
+
+    /** A member list can begin with thousands of former members, so it is read once for each label. */
+    private final Map<Long, Boolean> hasFewMembersByLabel = new HashMap<>();
+
     private byte @Nullable [] nextPosition;
 
     /** callback receives null if the edge store cannot answer. */
@@ -54,10 +60,12 @@ final class BareNodeScan {
             return index.findSummary(node.label(), version) instanceof Summary summary && summary.size() == 1;
         }
         return edgeStore.getLastRemovalVersion() > index.findFirstVersion(node.key(), version)
-                && index.listMembers(node.label(), version, false, START, 2)
-                                .items()
-                                .size()
-                        < 2;
+                && hasFewMembersByLabel.computeIfAbsent(
+                        node.label(),
+                        label -> index.listMembers(label, version, false, START, 2)
+                                        .items()
+                                        .size()
+                                < 2);
     }
 
     private void dropNodesWithEdges(List<BareNode> candidates) {

@@ -2,8 +2,8 @@ package io.stitchgraph.protocol.shard.retention;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.core.delta.HeavyTotalsCollector;
 import io.stitchgraph.core.label.BaseWriter;
+import io.stitchgraph.core.label.HeavyTotalsCollector;
 import io.stitchgraph.core.label.LabelBase;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;

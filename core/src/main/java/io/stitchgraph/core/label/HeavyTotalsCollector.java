@@ -1,6 +1,7 @@
-package io.stitchgraph.core.delta;
+package io.stitchgraph.core.label;
 
-import io.stitchgraph.core.label.LabelBase;
+import io.stitchgraph.core.delta.DeltaBatch;
+import io.stitchgraph.core.delta.DeltaWriter;
 import io.stitchgraph.platform.ByteReader;
 import java.util.List;
 import java.util.Map;
