@@ -103,6 +103,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Server threads and CPU time on one machine](server-threads.md)
 - [Several event loops in a server, and the tail of a check](event-loops.md)
 - [The CPU time of a payment](payment-cpu.md)
+- [Saturation: where a payment's time goes, and what stands in the way](saturation.md)
 - [HTTP threads and the handoff](http-threads.md)
 - [The HTTP hot path](http-hot-path.md)
 - [Ordering and admission in the HTTP layer](http-admission.md)

@@ -1,0 +1,117 @@
+# Saturation: where a payment's time goes, and what stands in the way
+
+This entry continues [the CPU time of a payment](payment-cpu.md), [the event loops](event-loops.md) and [the cost of the edge store](edge-store-cost.md).
+
+## Method
+
+| Name | Machine |
+| --- | --- |
+| Quiet | 32 AMD EPYC vCPUs and one disk, without other load. Its host has other tenants, and the tables give the seconds that the vCPUs waited for it. A log write with `fdatasync` takes about 0.4 ms. |
+| Shared | The same type, at a load average of 30 to 85 from other work. The servers had 8 cores to themselves, but not their caches or the disk. Only shares of samples and large differences count. |
+
+| Load | Options of `bin/benchmark`, all with `--connections 8192`, 50% repeats and 12% merging edges |
+| --- | --- |
+| Saturation | `--servers 3 --server-cpus 0-7` (or `0-19`) `--client-cpus 20-31 --preload 20000000 --saturate --concurrency 3072 --warmup 12`, for 10 or 15 s |
+| Full rate | `--server-cpus 8-31 --client-cpus 0-7 --preload 2000000 --rate 300000 --warmup 15 --duration 12` |
+
+Profiles are CPU samples of async-profiler on all servers, over 5 to 8 s. A payment has 2.5 edges and a third of a read. No run had a wrong answer or a miss.
+
+## Result against 0.5.0
+
+Each cell has three runs on the quiet machine, in turn with 0.5.0 (6f673c74). *Before* is 3b02dfa4, and *after* has every change below but the last. **The two benchmarks ran on different hosts, so compare only the ratios.**
+The vCPUs waited 29, 15 and 16 s in the runs after, and 63, 21 and 13 s in those of 0.5.0 beside them.
+
+| Measure | Before; 0.5.0 | After; 0.5.0 | Ratio of medians | Target |
+| --- | --- | --- | --- | --- |
+| Saturation on 8 cores, thousand edges/s | 391, 460, 569; 275, 385, 382 | 439, 517, 492; 366, 329, 344 | 1.20, then 1.43 | 2: **missed** |
+| Its server CPU for each payment, µs | | 39, 33, 35; 45, 53, 48 | 0.73 | Floor of 5 |
+| Saturation on 20 cores | 705, 590, 879; 343, 428, 458 | Not run in turn; see below | 1.65 | 4: **missed** |
+| Write-then-check p99 at the full rate, ms | 11.5, 7.6, 7.6; 19.2, 10.3, 9.1 | 19.5, 12.2, 12.8; 37.8, 14.1, 29.2 | 0.74, then 0.44 | 0.5: **not shown**, since one pair has 0.87 |
+| Fresh read p99 | 4.8, 3.1, 3.3; 7.8, 3.9, 3.4 | 6.5, 4.9, 4.6; 13.0, 5.6, 7.8 | 0.85, then 0.63 | 0.5: **missed** |
+| `bin/compare-peers` | | Not run | | 6: **not shown** |
+| The client's CPU for each call, µs | [2.8 to 3.0; 8.7 to 9.4](payment-cpu.md#against-050) | Unchanged | 0.33 | 8 for a payment: met against a stub |
+| `import --bulk` of 10 million rows, s | 17.3, 17.6, 18.3 on 20 cores | See below | | 10: **not shown** |
+
+The host disturbed the first pair and the second run before. Their one calm pair has 1.49 on 8 cores, so the gain of this entry's changes at saturation is within the noise of the hosts.
+
+## What the profiles showed
+
+| Finding | Evidence |
+| --- | --- |
+| Two streams shared one HTTP thread. | In two of three profiles, one thread of each server had 96% of the HTTP samples, and the other was idle. The listener assigns threads in turn, also to the HTTP/1.1 connections that arrive between two streams. |
+| Full merges were most of the merging. | A store was rewritten for each eighth of redundancy, which repeated sources alone cause. Flushes and merges had 15% of the samples, and 28% with long keys. |
+| Each collection stalls every loop. | After each phase of ZGC, a compiled method passes an entry barrier once, and `nmethod_stub_entry_barrier` had 1% of the samples, or over 2% with long keys. We take the cause to be the serializing instruction after the patch: `cpuid` takes 4.9 µs in this virtual machine, so a thousand methods stall a loop for 5 ms. With long keys a cycle began every 0.7 s. |
+| Prefetched fingerprints missed again. | The lookup after the prefetch had 1.5% of the samples, or 160 ns for each entry. A shipment has up to 20,000 entries, each on another page. |
+| A bulk load waited for round trips and for a useless search. | A shard committed 128 KiB at a time, and an origin had one call of reverse entries for each destination. The search for repeats had 17% of the samples, also for reverse entries, which are distinct. |
+
+## Each change alone
+
+| Change | Measure | Without | With |
+| --- | --- | --- | --- |
+| Keys are classified and packed eight bytes at a time (285535b5) | Thread CPU for each entry in a flush; a merge of 8 runs. Shared, side by side, best of 6. | 278; 265 ns | 241; 248 |
+| | The same with keys of 256 bytes | 846; 726 | 684; 533 |
+| Full merges are deferred (0f23e4f4), with the row above | Share of flushes and merges with long keys, without the compiler's samples. Shared. | 29% | 20% |
+| Streams are balanced, and a call starts at once (e7c46e42) | Samples of a server's HTTP threads | 197 and 5,224 | 4,345, 4,358 and 4,307, of three threads |
+| Those three together | Saturation on 20 cores with 8 million edges preloaded, quiet. The runs with them were under the profiler. | 620, 714, 735 | 740, 711, 766 |
+| The same, with a resident heap of 3.4 GiB instead of 2 and compact headers (0daac592 has 3 GiB) | Full rate, quiet: write p99 | 11.5, 9.8, 13.4 | **125**, 9.3, 9.9 |
+| | Read p99 | 5.9, 4.9, 5.5 | **89**, 4.0, 3.8 |
+| Compact headers, with the option for huge pages | HTTP threads, µs for each payment, on servers of one cluster. Shared. | 16.3 | 15.6 |
+| Bulk load: entries of up to 1 MiB without checks, up to 10 calls for each destination, no search for repeats, sorting beside the flush (8d1badea) | `import --bulk` of 10 million rows; its part after the upload. Shared, single runs, under the profiler. | 24.5; 8.8 s | 17.9; 5.9 |
+| A view is copied by one method handle | One copy, in a loop | 431 ns | 15 |
+
+The p99 of 125 ms was in the first run with the larger heap on a new machine. The likely cause is the host's first touch of that memory. It did not recur in five runs, three of which followed a pass over 64 GiB.
+The heap costs 1 GiB more resident memory on each server with 4 cores. Deferring merges lets a store exceed its size at rest by 40% instead of 12%, while the disk has four times its size to spare.
+
+Two changes were not measured alone: prefetching fingerprints in groups of 32 (d5a89af2), and running batches of up to 1,000 items on the HTTP threads (3b04b618).
+
+| Tried or considered | Why not |
+| --- | --- |
+| The parallel collector with huge pages and compact headers | 14.5 µs on the HTTP threads against 16.3, so no collector is worth more than a tenth, and this one pauses for 20 ms. |
+| Default inlining, or that collector, for merges | 193 and 184 ns for each entry, against 167 |
+| Slowing a running full merge instead of deferring its start | It would hold the server's permit and its input runs for minutes, so a store that needs the space would wait, and reads would meet twice the runs. Not built. |
+| Choosing the thread when a connection is accepted | The protocol is unknown then. Any weight for streams is filled up by idle HTTP/1.1 connections. Not built. |
+
+## The distance to the roofline
+
+These are three profiles of saturation on 20 cores of the quiet machine, at about 740,000 edges/s and 57 µs for each payment, before the change to the fingerprints. The floors are the estimates of the earlier entries.
+
+| Stage | µs | Floor | What stands in the way |
+| --- | --- | --- | --- |
+| Polling by idle loops, about | 12 | 0 | It uses only spare cores. |
+| Stream: read, parse, encode, write | 4.8 | 0.7 | Objects and indirect calls for each request |
+| Gateway | 5.5 | 0.5 | A state machine for each request, which leaves the cache in each of its two waits |
+| Lookups | 3.1 | 0.3 | About five dependent misses for a key, in batches too small to hide them |
+| Protocol loop | 8.2 | 1.5 | Sends 1.4, applying logs 1.4, applying deltas 1.3, receiving 1.3 |
+| Edge store: repeats 3.6, sorting 1.7, flushes and merges 6.1 | 11.4 | 2 | Each of three replicas sorts and encodes both entries of an edge, at 0.1 to 0.2 µs for each pass. |
+| Log, stitcher, checkpoints, compiler, collector | 6 | 0.5 | |
+| Other | 6 | | |
+
+**On 8 cores the machines are busy:** the servers use 6.9 cores at 35 µs, which is seven times the floor. No function has 3% of the samples outside the kernel's scheduler. Twice 0.5.0's rate needs 25 µs.
+The two redesigns that could give that are not built: one set of columns for all payments of a frame (an estimated 5 µs), and sorting and encoding an edge once for its three replicas (an estimated 5 µs, for files that the followers receive).
+
+**On 20 cores they wait.** The protocol loops work three quarters of the time, and the HTTP threads about 60%. The load has 3,072 calls in flight, and a write takes 8 ms while a read takes 2, so the commits limit the rate.
+Four times 0.5.0's rate would need writes of under 4 ms at 1.7 million edges/s. They take 4 ms at a sixth of that rate, with two syncs on a disk that all servers share.
+
+**At the full rate the tail is the disk and the collector,** as [measured before](event-loops.md#what-remains). The larger heap makes the cycles rarer, and does not shorten their stalls.
+
+**Over HTTP/1.1** the system calls of each request have 22% of all samples, and the HTTP threads 56%. One request at a time on a connection leaves nothing to batch.
+
+## Other loads and commands
+
+These are single runs on the shared machine, with 8 cores for three servers. Both versions had the new load generator.
+
+| Load | 0.5.0: edges/s, µs | After | Ratio |
+| --- | --- | --- | --- |
+| `long-keys`, 2 million edges preloaded | 142,000, 105 | 103,000, 134 | **0.73**, from 0.65 |
+
+**Long keys are still slower than in 0.5.0.** The servers used 5.5 of 8 cores, so they waited, probably for the disk. An edge is logged where it arrives, also if it is a repeat, and a new one twice more for its two entries.
+By that count a payment puts 7.8 KB into the logs of three replicas, or 320 MB/s in this run, against 2 KB in 0.5.0. The edges of a payment share their source, so a record that refers to the previous source would save a quarter of it. That changes the formats of logs and shipments, and is not built.
+
+| Command, on the same 8 cores as the servers | 0.5.0 | After |
+| --- | --- | --- |
+| `import --bulk` of 10 million rows, half of them repeats | 27.1 s | 18.6 |
+| `export` directly after it | 6.9 | **10.2** |
+| `--version`, three runs | 0.61, 0.44, 0.51 | 0.68, 0.72, 0.74 |
+| `component` | 0.71, 0.89, 1.13 | 1.02, 0.86, 0.89 |
+
+The export passes the reverse entries, and now also the repeats that the load has left to later merges. Those two shares were not separated.
