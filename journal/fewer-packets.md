@@ -122,3 +122,14 @@ A second, confirmed cut would restore those. But the stitcher is sequential, so 
 - **The next limit is the link of the root's leader.** It sent 70 to 77 MB/s in those runs, half of it the root's log, and 87 on the faster network. A real machine's has reached [68 to 80](many-machine-runs.md#saturation).
 - **On real machines** the third row served [2.23 million edges/s](where-the-time-goes.md#against-050), which misses the target. That closed loop had 672 requests in flight at a mean of 301 ms, and 3 million needs 900. A gateway held only 7 typical batches, and the p99 of 1.4 s suggests refusals with their wait of 1 s. It now holds 11, and `bin/scale-run` keeps 6 in flight for each instead of 4.
 - The simulation charges no CPU time. At the measured 35 µs for an edge of a batch, each server needs 0.6 cores more (extrapolated).
+
+## Faults
+
+Five servers on eight cores of a busy host took 5,000 edges/s, alternately with 0.5.0. The figures are the longest interval in ms in which no write succeeded. They show no difference beyond their spread.
+
+| Killed | 0.5.0 | e8ee65f3 |
+| --- | --- | --- |
+| Another server than the root's leader, in a cluster where each leads a shard | 15, 16, 16 | 13, 27, 22 |
+| The root's leader | 174, 32, 170 | 120, 176, 137 |
+
+Of the seeds 4,400,000 to 4,403,999, all passed but one, a [false report](changed-tests.md#from-050-to-060) of the oracle. The seeds 4,404,000 to 4,409,999 all passed with the spread rounds. Of those 10,000, 6,005 stopped a process during a handover at its origin, and 5,231 at its destination. They preceded retention, and the last changes to relays and admission.
