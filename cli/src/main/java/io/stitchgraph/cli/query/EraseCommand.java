@@ -54,15 +54,32 @@ public final class EraseCommand implements Callable<Integer> {
                                     formatCount(removed.counts().getOrDefault("removedEdgeCount", 0L), "edge"),
                                     version));
             if (purgesNow) {
-                runner.printNote(
-                        "if this command ends before the purge has started, run: stitchgraph retain " + version);
+                runner.printNote("if this command ends before the purge has started, run it again");
+                long oldestVersion = Math.max(version, awaitLoads(client));
                 Thread.sleep(CONSUMER_DELAY);
-                runner.runRetention(client, version);
+                runner.runRetention(client, oldestVersion);
             } else {
                 runner.printNote(describePurge(client, version));
             }
         }
         return 0;
+    }
+
+    /** Waits for the open bulk loads, and returns the last load's version, or 0. A load that has uploaded a key keeps it up to its own version. */
+    private long awaitLoads(StitchgraphClient client) {
+        long lastVersion = 0;
+        for (OperationStatus operation : client.listOperations()) {
+            if (operation.kind().equals("load")) {
+                OperationStatus load = operation;
+                if (load.state() == OperationStatus.State.RUNNING) {
+                    runner.printNote(
+                            "waiting for the bulk load " + load.operationId() + ", which may have uploaded the keys");
+                    load = client.awaitOperation(load.operationId(), _ -> {});
+                }
+                lastVersion = Math.max(lastVersion, Objects.requireNonNullElse(load.version(), 0L));
+            }
+        }
+        return lastVersion;
     }
 
     private static String describePurge(StitchgraphClient client, long version) {

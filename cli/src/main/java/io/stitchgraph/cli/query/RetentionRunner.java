@@ -48,7 +48,8 @@ final class RetentionRunner {
         OperationStatus retention = awaitOperation(client, client.startRetention(oldestVersion));
         printResult(
                 retention,
-                "the oldest version is " + retention.counts().get("oldestVersion")
+                "the oldest version is "
+                        + Math.max(oldestVersion, client.getStatus().oldestVersion())
                         + ", and no server has a file with an earlier one");
     }
 

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.cli.cluster.TestPorts;
+import io.stitchgraph.client.BulkLoad;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ErrorCode;
+import io.stitchgraph.client.LoadPart;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
@@ -68,8 +70,18 @@ class ErasureIT {
             assertThat(client.readComponent(KEY, ReadMode.FRESH).component().exists())
                     .isTrue();
 
+            BulkLoad openLoad = client.startLoad(LoadPart.createWhole("open"), 1);
+            BulkLoad.Writer writer = openLoad.createWriter();
+            writer.write(KEY, "phone:1", "link");
+            writer.write("phone:1", "phone:2", "link");
+            writer.flush();
             var erasure = CompletableFuture.supplyAsync(
                     () -> ClusterCommands.runCommand(cluster, "erase", KEY, "--now", "--yes"));
+            while (!erasure.isDone()
+                    && client.readComponent(KEY, ReadMode.FRESH).component().exists()) {
+                Thread.sleep(100);
+            }
+            openLoad.finishPart(2);
             while (!erasure.isDone()
                     && client.listOperations().stream()
                             .noneMatch(operation -> operation.toString().contains("waiting for server 2"))) {
@@ -77,7 +89,12 @@ class ErasureIT {
             }
             assertThat(erasure).isNotDone();
             cluster.startServer(2);
-            assertThat(erasure.get().output()).contains("removed and blocked 1 node", "the oldest version is");
+            assertThat(erasure.get().output())
+                    .contains(
+                            "removed and blocked 1 node",
+                            "the oldest version is "
+                                    + client.getOperation(openLoad.getOperationId())
+                                            .version());
 
             for (int serverId = 0; serverId < 3; serverId++) {
                 assertThat(findKey(serverId)).as("server %d", serverId).isEmpty();

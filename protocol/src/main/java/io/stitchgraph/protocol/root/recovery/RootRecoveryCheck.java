@@ -193,6 +193,9 @@ public final class RootRecoveryCheck {
                         + " read-only; restore every disk from one moment, or";
         long certainVersion = edgeVersionsByShard.values().stream().reduce(getCertainVersion(state), Math::min);
         return certainVersion <= state.getMetadata().getOldestVersion()
+                        || certainVersion
+                                < Math.max(
+                                        state.getOldestVersion(), context.view().getOldestVersion())
                 ? loss
                         + " export each shard with content=salvage, because no version with edges is certain, at version=0"
                 : loss + " export the graph at version=" + certainVersion;
