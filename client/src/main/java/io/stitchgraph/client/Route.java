@@ -16,9 +16,14 @@ record Route(
         @Nullable Endpoint server,
         @Nullable ServerAffinity affinity,
         @Nullable HedgeDelay hedgeDelay) {
+    /** Returns true for a small read, and for a small write of edges. */
+    boolean isCheck() {
+        return hedgeDelay != null;
+    }
+
     /** Returns true for a small write of edges. */
     boolean isEdgeCheck() {
-        return isWrite && hedgeDelay != null;
+        return isWrite && isCheck();
     }
 
     /** Returns null unless the call is a check. */

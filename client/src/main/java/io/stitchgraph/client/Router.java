@@ -40,7 +40,12 @@ final class Router {
 
     void setView(View newView) {
         view = newView;
-        batcher.updateState(newView.candidates(), System.nanoTime());
+        ShardMap shardMap = newView.shardMap();
+        batcher.updateState(
+                shardMap != null && shardMap.hasLabelServers()
+                        ? shardMap.getCheckMap().getLeaders()
+                        : newView.candidates(),
+                System.nanoTime());
     }
 
     /** Like {@link #selectEndpoint}, for a call that begins at startNanos. */
@@ -55,7 +60,11 @@ final class Router {
         ShardMap shardMap = current.shardMap();
         Endpoint leader = shardMap == null
                 ? null
-                : findBest(current, shardMap.getLeaders(), rotationIndex.getAndIncrement(), endpoint -> false);
+                : findBest(
+                        current,
+                        shardMap.getCheckMap().getLeaders(),
+                        rotationIndex.getAndIncrement(),
+                        endpoint -> false);
         return leader != null && getRank(current, leader) == BEST_RANK ? leader : null;
     }
 
@@ -90,6 +99,9 @@ final class Router {
 
     private @Nullable Endpoint findBest(View current, Route route, Predicate<Endpoint> isExcluded) {
         ShardMap shardMap = current.shardMap();
+        if (shardMap != null && route.isCheck()) {
+            shardMap = shardMap.getCheckMap();
+        }
         ShardMap.Shard shard = shardMap == null || route.key() == null ? null : shardMap.findShard(route.key());
         if (shardMap != null && shard != null) {
             Endpoint leader = route.isEdgeCheck() ? shardMap.selectLogLeader(shard) : shard.leader();

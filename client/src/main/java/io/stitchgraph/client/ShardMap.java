@@ -23,7 +23,14 @@ final class ShardMap {
     /** The leaders of fewer shards than the average leader. */
     private final List<Endpoint> spareLeaders;
 
+    private final boolean hasLabelServers;
+
+    /** The same for checks, which differs if the cluster has label servers. */
+    private final ShardMap checkMap;
+
     ShardMap(Routing routing, Map<Integer, Endpoint> endpointsById) {
+        hasLabelServers = routing.getShardsList().stream().anyMatch(shard -> shard.getLabelServersCount() > 0);
+        checkMap = hasLabelServers ? new ShardMap(substituteLabelServers(routing), endpointsById) : this;
         hasher = Hashing.komihash5_0(routing.getHashSeed());
         Map<Integer, Long> shardCountsByLeader = routing.getShardsList().stream()
                 .collect(Collectors.groupingBy(Routing.Shard::getLeader, Collectors.counting()));
@@ -46,6 +53,25 @@ final class ShardMap {
                                 .filter(Objects::nonNull)
                                 .toList()))
                 .toList();
+    }
+
+    private static Routing substituteLabelServers(Routing routing) {
+        Routing.Builder builder = routing.toBuilder();
+        for (Routing.Shard.Builder shard : builder.getShardsBuilderList()) {
+            List<Integer> serverIds = List.copyOf(shard.getLabelServersList());
+            if (!serverIds.isEmpty()) {
+                shard.clear().setLeader(serverIds.get(0)).addAllReplicas(serverIds);
+            }
+        }
+        return builder.build();
+    }
+
+    boolean hasLabelServers() {
+        return hasLabelServers;
+    }
+
+    ShardMap getCheckMap() {
+        return checkMap;
     }
 
     @Nullable

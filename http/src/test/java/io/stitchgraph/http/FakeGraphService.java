@@ -106,7 +106,7 @@ class FakeGraphService implements GraphService {
                 42,
                 List.of(new ServerAddress(0, "localhost:1", "http://localhost:2", "m", "z")),
                 avoidedIds,
-                List.of(new Routing.Shard(0, List.of(0))));
+                List.of(new Routing.Shard(0, List.of(0), List.of())));
     }
 
     @Override

@@ -51,6 +51,7 @@ record StatusReporter(
         }
 
         monitor.addGauges(gauges);
+        replicas.getMirrors().addGauges(gauges);
         gauges.put("indirect_peers", router.countIndirectPeers());
         ClusterView view = context.view();
         ResourceExhaustion exhaustion = view.getExhaustion();

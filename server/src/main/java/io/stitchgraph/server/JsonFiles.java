@@ -32,6 +32,9 @@ public final class JsonFiles {
     private interface OptionalSettings {
         @JsonSetter(nulls = Nulls.SET)
         int dedicatedThreshold();
+
+        @JsonSetter(nulls = Nulls.SET)
+        int labelServerCount();
     }
 
     private JsonFiles() {}

@@ -41,17 +41,25 @@ final class ClientRouter {
                 .max(Comparator.comparingLong(
                         id -> shardIds.stream().filter(id::equals).count()))
                 .orElseThrow();
-        return routing == null
-                ? OptionalInt.empty()
-                : chooseServer(routing, List.of(routing.shards().get(shardId).leaderId()));
+        if (routing == null) {
+            return OptionalInt.empty();
+        }
+        Routing.Shard shard = routing.shards().get(shardId);
+        return chooseServer(
+                routing,
+                List.of(
+                        shard.labelServerIds().isEmpty()
+                                ? shard.leaderId()
+                                : shard.labelServerIds().getFirst()));
     }
 
     /** Returns a replica of the key's shard that is not avoided, if one is known. */
     OptionalInt findReadServer(String key) {
-        return routing == null
-                ? OptionalInt.empty()
-                : chooseServer(
-                        routing, routing.shards().get(cluster.getShardId(key)).replicaIds());
+        if (routing == null) {
+            return OptionalInt.empty();
+        }
+        Routing.Shard shard = routing.shards().get(cluster.getShardId(key));
+        return chooseServer(routing, shard.labelServerIds().isEmpty() ? shard.replicaIds() : shard.labelServerIds());
     }
 
     private OptionalInt chooseServer(Routing current, List<Integer> candidateIds) {

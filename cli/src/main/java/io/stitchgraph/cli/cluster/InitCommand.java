@@ -59,6 +59,15 @@ final class InitCommand implements Callable<Integer> {
     @Nullable
     Integer shardCount;
 
+    // It cuts the frames of a large cluster's checks, and is off until journal/two-tiers.md has measurements on real
+    // machines.
+    @Option(
+            names = "--label-servers",
+            paramLabel = "N",
+            hidden = true,
+            description = "How many servers get the checks. Default: 0, which means all.")
+    int labelServerCount;
+
     @Option(names = "--data-directory", paramLabel = "PATH", description = DATA_DIRECTORY_HELP)
     @Nullable
     String dataRoot;
@@ -73,6 +82,7 @@ final class InitCommand implements Callable<Integer> {
         deployment.createCluster(
                 founders,
                 Objects.requireNonNullElse(shardCount, PlacementPlanner.countShardServers(founders)),
+                labelServerCount,
                 dataRoot,
                 serviceNames.stream().map(Host::parseServiceName).toList());
 

@@ -33,7 +33,8 @@ public final class RoutingMessage {
             for (Routing.Shard shard : routing.shards()) {
                 message.addShards(io.stitchgraph.schema.Routing.Shard.newBuilder()
                         .setLeader(shard.leaderId())
-                        .addAllReplicas(shard.replicaIds()));
+                        .addAllReplicas(shard.replicaIds())
+                        .addAllLabelServers(shard.labelServerIds()));
             }
             bytes = ProtobufResponses.encodeMessage(
                     Response.newBuilder().setRouting(message).build());

@@ -42,6 +42,7 @@ public final class RootLink {
     private final CoalescingTask renewal;
     private Consumer<List<Integer>> renewalListener = _ -> {};
     private List<Integer> localShardIds = List.of();
+    private List<Integer> mirroredShardIds = List.of();
     private List<Integer> subscribedShardIds = List.of();
     private List<Integer> relayIds = List.of();
     private @Nullable Integer backupRelayId;
@@ -99,6 +100,11 @@ public final class RootLink {
     public void setLocalShards(List<Integer> shardIds) {
         localShardIds = shardIds;
         updateCandidates();
+        renewal.runSoon();
+    }
+
+    public void setMirroredShards(List<Integer> shardIds) {
+        mirroredShardIds = shardIds;
         renewal.runSoon();
     }
 
@@ -231,7 +237,7 @@ public final class RootLink {
     /** A former relay goes on sending version updates until the subscription lapses, so the change leaves no gap. */
     private void updateCandidates() {
         RelayTopology topology = context.view().getRelayTopology();
-        uplink.setRelayCount(topology.getGroupCount());
+        uplink.setRelayCount(context.view().hasRelays() ? topology.getGroupCount() : 0);
         backupRelayId = topology.findBackupRelay(context.serverId());
         List<Integer> candidateIds = topology.getCandidates(context.serverId());
         if (!candidateIds.equals(relayIds)) {
@@ -265,7 +271,8 @@ public final class RootLink {
         activityNanos = hasNewActivity || !isUpstreamLive ? nowNanos : activityNanos;
         hasNewActivity = false;
         isIdle = nowNanos - activityNanos > IDLE_DELAY_NANOS;
-        subscribedShardIds = Stream.concat(localShardIds.stream(), relay.refreshMemberShards())
+        subscribedShardIds = Stream.concat(
+                        Stream.concat(localShardIds.stream(), mirroredShardIds.stream()), relay.refreshMemberShards())
                 .distinct()
                 .toList();
         List<Integer> upstreamIds = new ArrayList<>(relayIds.subList(0, Math.min(upstreamIndex + 1, relayIds.size())));

@@ -70,7 +70,9 @@ public final class ServerMonitor {
     private final Collection<ShardReplica> shards;
     private final Supplier<BlockList> blocks;
     private final IntSupplier gatewayCount;
+    private final LongSupplier mirrorBytes;
     private final ServerReplacer replacer;
+    private final TierSupervisor tierSupervisor;
     private final ServerTable table = new ServerTable();
     private final SpeedMonitor speedMonitor;
     private final DiskMeter diskMeter;
@@ -103,7 +105,10 @@ public final class ServerMonitor {
             Supplier<@Nullable RootReplica> rootReplica,
             Collection<ShardReplica> shards,
             Supplier<BlockList> blocks,
-            IntSupplier gatewayCount) {
+            IntSupplier gatewayCount,
+            LongSupplier mirrorBytes) {
+        this.mirrorBytes = mirrorBytes;
+        tierSupervisor = new TierSupervisor(context);
         this.shards = shards;
         this.blocks = blocks;
         this.gatewayCount = gatewayCount;
@@ -188,6 +193,11 @@ public final class ServerMonitor {
         return measureCapacity().getCapacity().spareMemoryBytes();
     }
 
+    /** The memory of mirrors counts as spare, because they are deleted when the replicas need it. */
+    public Capacity getCapacity() {
+        return measureCapacity().getCapacity();
+    }
+
     private CapacityMeter measureCapacity() {
         return new CapacityMeter(context, shards, rootReplica.get(), blocks.get(), gatewayCount.getAsInt());
     }
@@ -264,7 +274,9 @@ public final class ServerMonitor {
                 excludedServers.isProbing() && context.getTimeouts().batchNanos() == 0);
         RootReplica root = rootReplica.get();
         Capacity capacity = measureCapacity().getCapacity();
-        context.platform().cacheBudget().setSpareBytes(capacity.spareMemoryBytes());
+        context.platform()
+                .cacheBudget()
+                .setSpareBytes(Math.max(0, capacity.spareMemoryBytes() - mirrorBytes.getAsLong()));
         localExhaustion = capacity.exhaustion();
         long checkCount = context.counters()[Counter.CHECKS.ordinal()];
         Map<Integer, Replica> replicas = collectReplicas(root);
@@ -302,6 +314,7 @@ public final class ServerMonitor {
         if (root != null && current != null && isSummaryNew) {
             context.view().setServerReports(getRecentReports());
             root.updatePlacement(placement -> replacer.planNextPlacement(placement, current, getRecentReports()));
+            root.updatePlacement(placement -> tierSupervisor.planNextPlacement(placement, getRecentReports()));
         }
     }
 

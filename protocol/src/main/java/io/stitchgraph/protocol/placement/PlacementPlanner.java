@@ -65,7 +65,8 @@ public final class PlacementPlanner {
                         sortServers(settings.foundingServers()),
                         List.of(),
                         empty,
-                        Collections.nCopies(settings.shardCount(), empty)),
+                        Collections.nCopies(settings.shardCount(), empty),
+                        LabelTier.NONE.withTargetCount(settings.labelServerCount())),
                 Set.of(),
                 settings);
     }
@@ -113,6 +114,16 @@ public final class PlacementPlanner {
                 }
                 servers.add(added);
             }
+            case PlacementChange.SetLabelServerCount(int count) -> {
+                int maxCount = listStayingServers(current).size();
+                if (count > maxCount) {
+                    throw new IllegalArgumentException(
+                            "labelServerCount=%d exceeds the cluster's %d servers".formatted(count, maxCount));
+                }
+                return count == current.tier().targetCount()
+                        ? current
+                        : current.withTier(current.tier().withTargetCount(count));
+            }
             case PlacementChange.RemoveServer(int serverId) -> {
                 if (leavingIds.contains(serverId)
                         || current.getRemovedIds(settings).contains(serverId)) {
@@ -128,7 +139,13 @@ public final class PlacementPlanner {
             }
         }
         Placement next = plan(
-                new Placement(current.epoch() + 1, sortServers(servers), leavingIds, current.root(), current.shards()),
+                new Placement(
+                        current.epoch() + 1,
+                        sortServers(servers),
+                        leavingIds,
+                        current.root(),
+                        current.shards(),
+                        current.tier()),
                 downIds,
                 settings);
         // A root that waits for a server which does not run yet has four voters, so improveRoot grows it later.
@@ -358,7 +375,13 @@ public final class PlacementPlanner {
                         excludeServers(listShardServers(stayingServers, root.target(), settings), excludedIds), downIds)
                 .planShards(placement.shards(), placement.epoch() == 0);
         List<Placement.Group> shards = retargetShards(placement, targets);
-        return new Placement(placement.epoch(), placement.servers(), placement.leavingServerIds(), root, shards)
+        return new Placement(
+                        placement.epoch(),
+                        placement.servers(),
+                        placement.leavingServerIds(),
+                        root,
+                        shards,
+                        placement.tier())
                 .removeDrainedServers();
     }
 

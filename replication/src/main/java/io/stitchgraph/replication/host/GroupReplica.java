@@ -167,6 +167,11 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
+    public long getRemainingContactNanos() {
+        return isVerified() ? peers.computeRemainingContactNanos() : 0;
+    }
+
+    @Override
     public List<Integer> getVoters() {
         return log.getMembership().voters();
     }

@@ -77,13 +77,15 @@ public final class Dispatcher implements GroupCaller {
     private final Long2ObjectLinkedOpenHashMap<Pending> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Long> unavailableNanos = new Int2ObjectOpenHashMap<>();
     private final HedgePolicy hedges = new HedgePolicy();
-    private final ReplicaSelector selector;
+    private final ReplicaSelector replicaSelector;
+    private final ReplicaSelector mirrorSelector;
     private final CoalescingTask retryTask;
     private long nextCallNumber;
 
     public Dispatcher(ServerContext context) {
         this.context = context;
-        selector = new ReplicaSelector(context);
+        replicaSelector = new ReplicaSelector(context, /* usesMirrors= */ false);
+        mirrorSelector = new ReplicaSelector(context, /* usesMirrors= */ true);
         retryTask = new CoalescingTask(context, this::retryDueCalls);
         nextCallNumber = context.platform().random().nextLong();
         context.view()
@@ -99,7 +101,9 @@ public final class Dispatcher implements GroupCaller {
         pendingCalls.put(pending.request.callId(), pending);
         sendAttempt(
                 pending,
-                pending.isForLeader ? context.view().getLeader(groupId) : selector.chooseFirstReplica(groupId));
+                pending.isForLeader
+                        ? context.view().getLeader(groupId)
+                        : getSelector(pending).chooseFirstReplica(groupId));
     }
 
     @Override
@@ -200,7 +204,7 @@ public final class Dispatcher implements GroupCaller {
             }
             return;
         }
-        selector.recordAnswer(groupId, senderId, pending.attemptCount);
+        getSelector(pending).recordAnswer(groupId, senderId, pending.attemptCount);
         if (HedgePolicy.isPointRead(pending.request.groupRequest()) && senderId != context.serverId()) {
             hedges.addLookupSample(nowNanos - pending.progressNanos);
         } else if (HedgePolicy.isPointRead(pending.request.groupRequest())) {
@@ -216,7 +220,9 @@ public final class Dispatcher implements GroupCaller {
                 && nextId != senderId
                 && !pending.call.isAbandoned()
                 && ++pending.immediateAttemptCount
-                        < context.view().getHosts(pending.request.groupId()).size()) {
+                        < getSelector(pending)
+                                .listCandidates(pending.request.groupId())
+                                .size()) {
             sendAttempt(pending, nextId);
         } else {
             scheduleRetry(
@@ -226,8 +232,15 @@ public final class Dispatcher implements GroupCaller {
         }
     }
 
+    private ReplicaSelector getSelector(Pending pending) {
+        return context.view().isLabelServer() && pending.request.groupRequest() instanceof GroupRequest.Lookup
+                ? mirrorSelector
+                : replicaSelector;
+    }
+
     private int findNextHost(Pending pending) {
-        return selector.chooseNextReplica(pending.request.groupId(), pending.targetId, pending.attemptCount);
+        return getSelector(pending)
+                .chooseNextReplica(pending.request.groupId(), pending.targetId, pending.attemptCount);
     }
 
     /**
@@ -305,7 +318,7 @@ public final class Dispatcher implements GroupCaller {
 
     private void retryCall(Pending pending, long nowNanos) {
         int groupId = pending.request.groupId();
-        List<Integer> hosts = context.view().getHosts(groupId);
+        List<Integer> hosts = getSelector(pending).listCandidates(groupId);
         Long lastUnavailableNanos = unavailableNanos.get(groupId);
         boolean wasUnavailable = lastUnavailableNanos != null && nowNanos - lastUnavailableNanos < UNAVAILABLE_NANOS;
         long limitNanos = wasUnavailable ? STILL_UNAVAILABLE_NANOS : UNAVAILABLE_NANOS;

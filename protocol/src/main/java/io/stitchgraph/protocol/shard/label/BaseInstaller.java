@@ -6,7 +6,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.StageRequest;
-import io.stitchgraph.protocol.shard.stage.ShardStages;
+import io.stitchgraph.protocol.shard.stage.BaseSource;
 import java.util.function.Consumer;
 
 /**
@@ -48,7 +48,7 @@ final class BaseInstaller {
     }
 
     /** Starts the work unless it is running or done. It takes the turn of a snapshot, so a server builds one index at a time. */
-    void installBase(ShardStages stages) {
+    void installBase(BaseSource stages) {
         if (isRunning || !needsBase(stages)) {
             return;
         }
@@ -70,7 +70,11 @@ final class BaseInstaller {
         });
     }
 
-    private boolean needsBase(ShardStages stages) {
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
+    private boolean needsBase(BaseSource stages) {
         return labels.isLoaded()
                 && labels.getBase().version() < stages.getRetention().baseVersion()
                 && !guard.hasLostVersion();

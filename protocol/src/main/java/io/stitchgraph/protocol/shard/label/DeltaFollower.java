@@ -11,7 +11,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.shard.stage.ChunkStore;
-import io.stitchgraph.protocol.shard.stage.ShardStages;
+import io.stitchgraph.protocol.shard.stage.BaseSource;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.storage.history.DeltaBlock;
 import io.stitchgraph.storage.history.DeltaHistory;
@@ -129,9 +129,14 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     }
 
     /** Starts to replace the labels up to the base that stages has, unless that is running or done. */
-    public void installBase(ShardStages stages) {
+    public void installBase(BaseSource stages) {
         repair.setBaseVersion(stages.getRetention().baseVersion());
         baseInstaller.installBase(stages);
+    }
+
+    /** Returns true if the last step of {@link #installBase} has found the files incomplete. */
+    public boolean hasFailedInstallation() {
+        return baseInstaller.hasFailed();
     }
 
     /** Durably deletes the files that the labels no longer use, and then runs onDone. They must have the base of retention. */

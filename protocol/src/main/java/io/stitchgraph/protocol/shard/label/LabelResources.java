@@ -7,12 +7,19 @@ public record LabelResources(
         SnapshotLimiter snapshotLimiter,
         ActivationLimiter activationLimiter,
         DeltaBudget deltaBudget,
-        FetchLimiter fetchLimiter) {
+        FetchLimiter fetchLimiter,
+        String directoryName) {
     public LabelResources(ServerContext context) {
         this(
                 new SnapshotLimiter(context.platform().loop()),
                 new ActivationLimiter(),
                 new DeltaBudget(context.platform().memory()),
-                new FetchLimiter(context.platform().loop(), context.messenger(), context.view()));
+                new FetchLimiter(context.platform().loop(), context.messenger(), context.view()),
+                "history");
+    }
+
+    /** Returns the same limits, for stores whose files are in another directory. */
+    public LabelResources withDirectoryName(String name) {
+        return new LabelResources(snapshotLimiter, activationLimiter, deltaBudget, fetchLimiter, name);
     }
 }
