@@ -409,6 +409,7 @@ class FakeGraphService implements GraphService {
                         .toList(),
                 serverStates,
                 Set.of(2),
+                List.of(1),
                 writeRefusal,
                 new ServerStatus.Group(ServerStatus.ROOT_GROUP_ID, 1, replicas, replicas),
                 List.of(

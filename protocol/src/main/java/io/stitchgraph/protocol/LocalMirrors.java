@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol;
 
-import io.stitchgraph.protocol.message.RetentionMessage;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.Directory;
@@ -12,6 +11,7 @@ import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.MirrorMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.RetentionMessage;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.protocol.shard.label.LabelResources;
 import io.stitchgraph.protocol.shard.mirror.LabelMirror;
@@ -119,6 +119,8 @@ final class LocalMirrors {
                 .filter(running -> running.mirror().isReady())
                 .count();
         gauges.put("label_server", context.view().isLabelServer() ? 1L : 0L);
+        gauges.put("label_server_target", (long)
+                context.view().getPlacement().tier().targetCount());
         gauges.put("mirror_bytes", getMemoryBytes());
         gauges.put("mirrors_ready", readyCount);
         gauges.put("mirrors_not_ready", context.view().getMirroredShardIds().size() - readyCount);
@@ -126,7 +128,9 @@ final class LocalMirrors {
 
     /** Returns true once no mirror's file has anything that the retention of poll drops. Otherwise it must be called again. */
     boolean advancePurge(RetentionMessage.Poll poll) {
-        List.copyOf(storedShardIds).stream().filter(id -> !mirrors.containsKey(id)).forEach(this::deleteMirror);
+        List.copyOf(storedShardIds).stream()
+                .filter(id -> !mirrors.containsKey(id))
+                .forEach(this::deleteMirror);
         boolean isDone = deletionCount == 0;
         for (Running running : mirrors.values()) {
             isDone &= running.mirror().advancePurge(poll);

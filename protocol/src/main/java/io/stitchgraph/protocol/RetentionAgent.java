@@ -48,7 +48,8 @@ final class RetentionAgent {
             String shardWait = shard.handleRetentionPoll(poll);
             wait = shardWait == null ? wait : "is " + shardWait + " on shard " + shard.getShardId();
         }
-        if (poll.phase() == RetentionMessage.Phase.PURGE && !replicas.getMirrors().advancePurge(poll)) {
+        if (poll.phase() == RetentionMessage.Phase.PURGE
+                && !replicas.getMirrors().advancePurge(poll)) {
             wait = "is rebuilding its mirrors";
         }
         if (wait != null || (purge != null && purge.isOutdated())) {

@@ -87,6 +87,7 @@ record StatusReporter(
                 placement.servers(),
                 monitor.getStates(),
                 view.getAvoidedIds(),
+                placement.tier().listServerIds(),
                 exhaustion == null ? describeWriteStall() : exhaustion.formatRefusal(),
                 describeGroup(Placement.ROOT),
                 IntStream.range(0, placement.shards().size())

@@ -73,6 +73,7 @@ public final class ClusterView implements Cloneable {
     private List<Integer> mirroredShardIds = List.of();
     private Set<Integer> labelServerIds = Set.of();
     private boolean isLabelServer;
+    private boolean bypassesRelays;
     private int[] nearestLabelCopies = new int[0];
     private RecoveryEpochs recoveryEpochs = RecoveryEpochs.INITIAL;
     private @Nullable String divergence;
@@ -307,6 +308,7 @@ public final class ClusterView implements Cloneable {
                 .boxed()
                 .toList();
         labelServerIds = Set.copyOf(placement.tier().listServerIds());
+        bypassesRelays = placement.bypassesRelays(serverId);
         isLabelServer = labelServerIds.contains(serverId);
         mirroredShardIds = IntStream.range(0, placement.shards().size())
                 .filter(shardId ->
@@ -348,7 +350,10 @@ public final class ClusterView implements Cloneable {
                 nearestLabelCopies[shardId] = serverId;
             } else if (!avoidedIds.containsAll(copyIds)) {
                 List<Integer> choices = excludeIds(copyIds, avoidedIds);
-                nearestLabelCopies[shardId] = choices.stream().filter(ownSetIds::contains).findFirst().orElse(choices.get((serverId + shardId) % choices.size()));
+                nearestLabelCopies[shardId] = choices.stream()
+                        .filter(ownSetIds::contains)
+                        .findFirst()
+                        .orElse(choices.get((serverId + shardId) % choices.size()));
             }
         }
     }
@@ -425,9 +430,9 @@ public final class ClusterView implements Cloneable {
         return placement.servers().size() >= BUSY_ROOT_SERVER_COUNT;
     }
 
-    /** Returns false on a label server, whose tier talks to the root directly. */
+    /** Returns false also on a server that {@link Placement#bypassesRelays}. */
     public boolean hasRelays() {
-        return !isLabelServer && relayTopology.getGroupCount() > 0;
+        return !bypassesRelays && relayTopology.getGroupCount() > 0;
     }
 
     /** Returns the servers that are relays unless they are avoided. */

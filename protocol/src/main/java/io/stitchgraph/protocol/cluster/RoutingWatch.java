@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.cluster;
 import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.placement.LabelTier;
 import io.stitchgraph.protocol.placement.Placement;
-import io.stitchgraph.protocol.placement.TierPlanner;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

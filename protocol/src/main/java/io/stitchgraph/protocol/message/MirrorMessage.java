@@ -29,7 +29,8 @@ public sealed interface MirrorMessage extends Message {
     /** The sender would answer lookups for another durationNanos, even if it heard no more of its peers. retention is the last in its log. */
     record Lease(RenewLease request, long durationNanos, StageRequest.CommitRetention retention) implements Response {
         static Lease decode(ByteReader reader) {
-            return new Lease(RenewLease.decode(reader), reader.readVarint(), StageRequest.CommitRetention.decode(reader));
+            return new Lease(
+                    RenewLease.decode(reader), reader.readVarint(), StageRequest.CommitRetention.decode(reader));
         }
 
         @Override

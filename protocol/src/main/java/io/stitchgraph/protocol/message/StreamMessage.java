@@ -101,7 +101,16 @@ public sealed interface StreamMessage extends Message {
         }
 
         public VersionUpdate withoutDigest() {
-            return new VersionUpdate(rootLeaderId, rootTerm, previousVersion, version, heavyUpdates, Bytes.EMPTY, shipping, blockVersion, shardUpdates);
+            return new VersionUpdate(
+                    rootLeaderId,
+                    rootTerm,
+                    previousVersion,
+                    version,
+                    heavyUpdates,
+                    Bytes.EMPTY,
+                    shipping,
+                    blockVersion,
+                    shardUpdates);
         }
 
         public VersionUpdate withShardUpdates(List<ShardUpdate> updates) {

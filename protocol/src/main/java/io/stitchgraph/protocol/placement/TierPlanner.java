@@ -33,7 +33,8 @@ public final class TierPlanner {
         this.placement = placement;
         current = placement.tier();
         for (int index = 0; index < SET_COUNT; index++) {
-            sets.add(new ArrayList<>(index < current.sets().size() ? current.sets().get(index) : List.of()));
+            sets.add(new ArrayList<>(
+                    index < current.sets().size() ? current.sets().get(index) : List.of()));
         }
     }
 
@@ -74,7 +75,11 @@ public final class TierPlanner {
     }
 
     private Comparator<Integer> createPreference(int setIndex) {
-        List<String> zones = placement.servers().stream().map(ServerAddress::zone).distinct().sorted().toList();
+        List<String> zones = placement.servers().stream()
+                .map(ServerAddress::zone)
+                .distinct()
+                .sorted()
+                .toList();
         int zoneGroupCount = Math.min(SET_COUNT, zones.size());
         Set<Integer> inZoneIds = placement.servers().stream()
                 .filter(server -> zones.indexOf(server.zone()) % zoneGroupCount == setIndex % zoneGroupCount)
@@ -85,7 +90,8 @@ public final class TierPlanner {
         Map<Integer, Long> sharedCounts = new HashMap<>();
         for (Placement.Group shard : placement.shards()) {
             leaderIds.add(shard.target().getFirst());
-            long selectedCount = shard.target().stream().filter(selectedIds::contains).count();
+            long selectedCount =
+                    shard.target().stream().filter(selectedIds::contains).count();
             shard.target().forEach(id -> sharedCounts.merge(id, selectedCount, Long::sum));
         }
         return Comparator.<Integer, Boolean>comparing(id -> !inZoneIds.contains(id))
@@ -102,12 +108,16 @@ public final class TierPlanner {
         if (countServers() == 0) {
             return LabelTier.NONE.withTargetCount(current.targetCount());
         }
-        List<int[]> owners = sets.stream().filter(ids -> !ids.isEmpty()).map(this::assignShards).toList();
+        List<int[]> owners = sets.stream()
+                .filter(ids -> !ids.isEmpty())
+                .map(this::assignShards)
+                .toList();
         return new LabelTier(
                 current.targetCount(),
                 sets.stream().map(List::copyOf).toList(),
                 IntStream.range(0, placement.shards().size())
-                        .mapToObj(shardId -> owners.stream().map(ids -> ids[shardId]).toList())
+                        .mapToObj(shardId ->
+                                owners.stream().map(ids -> ids[shardId]).toList())
                         .toList());
     }
 

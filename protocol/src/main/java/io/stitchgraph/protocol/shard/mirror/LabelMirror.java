@@ -1,7 +1,5 @@
 package io.stitchgraph.protocol.shard.mirror;
 
-import io.stitchgraph.protocol.message.RetentionMessage;
-import io.stitchgraph.protocol.message.StageRequest.CommitRetention;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.label.LabelStage;
@@ -10,7 +8,9 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.MirrorMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.RetentionMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StageRequest.CommitRetention;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
 import io.stitchgraph.protocol.shard.label.LabelLoadRetry;
 import io.stitchgraph.protocol.shard.label.LabelResources;
@@ -111,7 +111,10 @@ public final class LabelMirror {
 
     public void handleResponse(int senderId, MirrorMessage.Response response) {
         switch (response) {
-            case MirrorMessage.Lease(MirrorMessage.RenewLease request, long durationNanos, CommitRetention retention) -> {
+            case MirrorMessage.Lease(
+                    MirrorMessage.RenewLease request,
+                    long durationNanos,
+                    CommitRetention retention) -> {
                 // The replica has measured durationNanos after sentNanos, so the lease ends no later than its own
                 // contact.
                 if (request.mirrorId() == mirrorId && durationNanos > 0) {
@@ -121,7 +124,8 @@ public final class LabelMirror {
                 }
             }
             case MirrorMessage.Chunks fetched -> {
-                if (fetcher.handleResponse(senderId, fetched, base.needsChunks() ? base.getBaseId() : getOpenStageId())) {
+                if (fetcher.handleResponse(
+                        senderId, fetched, base.needsChunks() ? base.getBaseId() : getOpenStageId())) {
                     follower.handleNewChunks();
                     fetchBase();
                 }
@@ -132,7 +136,10 @@ public final class LabelMirror {
     /** Returns true once no file has anything that the retention of poll drops. Otherwise it must be called again. */
     public boolean advancePurge(RetentionMessage.Poll poll) {
         CommitRetention retention = base.getRetention();
-        if (purgeVersion < poll.startVersion() && retention.oldestVersion() >= poll.oldestVersion() && base.isInstalled() && !follower.isBehind()) {
+        if (purgeVersion < poll.startVersion()
+                && retention.oldestVersion() >= poll.oldestVersion()
+                && base.isInstalled()
+                && !follower.isBehind()) {
             purgeVersion = poll.startVersion();
             deleteUnusedChunks();
             follower.deleteUnusedFiles(retention, () -> purgedVersion = poll.startVersion());

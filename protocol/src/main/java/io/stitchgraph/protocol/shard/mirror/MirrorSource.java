@@ -33,7 +33,10 @@ public final class MirrorSource {
             case MirrorMessage.RenewLease renewal ->
                 context.send(
                         senderId,
-                        new MirrorMessage.Lease(renewal, log.isRestored() ? replica.getRemainingContactNanos() : 0, log.getStages().getRetention()));
+                        new MirrorMessage.Lease(
+                                renewal,
+                                log.isRestored() ? replica.getRemainingContactNanos() : 0,
+                                log.getStages().getRetention()));
             case MirrorMessage.FetchChunks fetch
             when hasChunks(fetch) -> {
                 waitingFetches.remove(senderId);
