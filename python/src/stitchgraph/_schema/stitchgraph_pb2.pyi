@@ -319,12 +319,14 @@ class Routing(_message.Message):
         zone: str
         def __init__(self, id: _Optional[int] = ..., url: _Optional[str] = ..., avoid: bool = ..., zone: _Optional[str] = ...) -> None: ...
     class Shard(_message.Message):
-        __slots__ = ["leader", "replicas"]
+        __slots__ = ["label_servers", "leader", "replicas"]
+        LABEL_SERVERS_FIELD_NUMBER: _ClassVar[int]
         LEADER_FIELD_NUMBER: _ClassVar[int]
         REPLICAS_FIELD_NUMBER: _ClassVar[int]
+        label_servers: _containers.RepeatedScalarFieldContainer[int]
         leader: int
         replicas: _containers.RepeatedScalarFieldContainer[int]
-        def __init__(self, leader: _Optional[int] = ..., replicas: _Optional[_Iterable[int]] = ...) -> None: ...
+        def __init__(self, leader: _Optional[int] = ..., replicas: _Optional[_Iterable[int]] = ..., label_servers: _Optional[_Iterable[int]] = ...) -> None: ...
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     HASH_SEED_FIELD_NUMBER: _ClassVar[int]
     SERVERS_FIELD_NUMBER: _ClassVar[int]
