@@ -63,13 +63,13 @@ public final class TierPlanner {
         freeIds.removeIf(id -> !hostIds.contains(id) || current.containsServer(id));
         for (Integer unfitId : unfitIds) {
             if (freeIds.size() > current.targetCount() - countServers()) {
-                sets.forEach(ids -> ids.remove(unfitId));
+                sets.forEach(ids -> ids.remove(/* element */ unfitId));
             }
         }
         while (countServers() < current.targetCount() && !freeIds.isEmpty()) {
             int setIndex = sets.indexOf(Collections.min(sets, BY_SIZE));
             Integer bestId = Collections.min(freeIds, createPreference(setIndex));
-            freeIds.remove(bestId);
+            freeIds.remove(/* element */ bestId);
             sets.get(setIndex).add(bestId);
         }
     }
