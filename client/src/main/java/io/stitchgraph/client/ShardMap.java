@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,18 @@ final class ShardMap {
     /** The leaders of fewer shards than the average leader. */
     private final List<Endpoint> spareLeaders;
 
-    private final boolean hasLabelServers;
+    private final Set<Endpoint> labelServers;
 
     /** The same for checks, which differs if the cluster has label servers. */
     private final ShardMap checkMap;
 
     ShardMap(Routing routing, Map<Integer, Endpoint> endpointsById) {
-        hasLabelServers = routing.getShardsList().stream().anyMatch(shard -> shard.getLabelServersCount() > 0);
-        checkMap = hasLabelServers ? new ShardMap(substituteLabelServers(routing), endpointsById) : this;
+        labelServers = routing.getShardsList().stream()
+                .flatMap(shard -> shard.getLabelServersList().stream())
+                .map(endpointsById::get)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        checkMap = hasLabelServers() ? new ShardMap(substituteLabelServers(routing), endpointsById) : this;
         hasher = Hashing.komihash5_0(routing.getHashSeed());
         Map<Integer, Long> shardCountsByLeader = routing.getShardsList().stream()
                 .collect(Collectors.groupingBy(Routing.Shard::getLeader, Collectors.counting()));
@@ -67,7 +72,11 @@ final class ShardMap {
     }
 
     boolean hasLabelServers() {
-        return hasLabelServers;
+        return !labelServers.isEmpty();
+    }
+
+    boolean isLabelServer(Endpoint endpoint) {
+        return labelServers.contains(endpoint);
     }
 
     ShardMap getCheckMap() {

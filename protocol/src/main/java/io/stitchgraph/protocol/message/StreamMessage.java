@@ -100,19 +100,6 @@ public sealed interface StreamMessage extends Message {
             writer.writeVarint(blockVersion).writeList(shardUpdates, ShardUpdate::encode);
         }
 
-        public VersionUpdate withoutDigest() {
-            return new VersionUpdate(
-                    rootLeaderId,
-                    rootTerm,
-                    previousVersion,
-                    version,
-                    heavyUpdates,
-                    Bytes.EMPTY,
-                    shipping,
-                    blockVersion,
-                    shardUpdates);
-        }
-
         public VersionUpdate withShardUpdates(List<ShardUpdate> updates) {
             return new VersionUpdate(
                     rootLeaderId,
