@@ -91,3 +91,8 @@ waiting requests, and each led three shards. The cluster counted 360 checks a se
 With `nearestBan` on every payment, 97% of the searches in the giant failed, and the other checks took 43 / 96 ms. Each server read 12,000 neighborhoods a second on 1.4 cores, mostly for searches that then failed. [search.md](search.md) continues from there.
 
 **The reverse entries of a load** cost those servers about 160 of its 699 s, during which the progress stood still.
+
+## The real graph
+
+**Question, written before the run.** With the probes fixed, does the real graph load on 200 servers with reverse entries, and where does a check's time go on it, with and without a tier of label servers? Do the mirrors fit?
+The load's phases and the tail of 200 machines show at no smaller size.
