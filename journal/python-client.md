@@ -4,7 +4,7 @@
 
 | Decision | Reason |
 | --- | --- |
-| One implementation on `grpc.aio`, which the blocking client runs on a thread of its own | Retries, hedges and deadlines are written once. |
+| One implementation on `grpc.aio`, which all blocking clients of a process run on one thread | Retries, hedges and deadlines are written once. A thread for each client failed: `grpc.aio` has one notification socket for each process, and the event loops that lose the race to read it log `BlockingIOError`. |
 | Three streams, used in turn, and no routing by key | A Python service is many processes with a low rate each. A stream to every server would be thousands of connections, and any server can log a payment. Three leave a spare without a handshake. |
 | The generated code is committed, from protoc 3.21 | An installation from a git URL then needs no compiler, and the code runs on protobuf 4.21 and later. A test compares its descriptor with the schema. |
 | A failed search raises when it is read, and results have truth values | `if component.nearest_ban:` and `if client.read_connected(a, b):` would otherwise be wrong without any error. |

@@ -101,6 +101,19 @@ def test_response_of_another_kind_is_no_answer(start_stub):
         client.read_connected("a", "b")
 
 
+def test_two_clients_log_no_errors_and_close_independently(start_stub, caplog):
+    stub = start_stub("ours")
+
+    with Client(stub.url) as first_client:
+        with Client(stub.url) as second_client:
+            for _ in range(200):
+                first_client.write_edges([("a", "b")])
+                second_client.write_edges([("a", "b")])
+        assert first_client.write_edges([("a", "b")]).version == 1
+
+    assert caplog.messages == []
+
+
 def test_close_fails_running_and_later_calls(start_stub):
     stub = start_stub("ours", [None] * 9)
     client = Client(stub.url, ClientOptions(timeout_seconds=60))

@@ -62,7 +62,9 @@ class AsyncClient:
         """
         check_nodes = codec.list_keys("check", check)
         write = schema.WriteEdges(
-            edges=map(codec.encode_edge, edges), check=map(codec.encode_key, check_nodes), skip_invalid=skip_invalid
+            edges=(codec.encode_edge(edge, skip_invalid) for edge in edges),
+            check=map(codec.encode_key, check_nodes),
+            skip_invalid=skip_invalid,
         )
         if nearest_ban is not None:
             write.nearest_ban.CopyFrom(

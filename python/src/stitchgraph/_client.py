@@ -11,7 +11,7 @@ from stitchgraph._async_client import _DEFAULT_OPTIONS, AsyncClient
 from stitchgraph._errors import StitchgraphError
 from stitchgraph._options import ClientOptions
 
-_CLOSE_TIMEOUT_SECONDS = 2  # A call ends within its backoff, so this only bounds the wait for gRPC's own tasks.
+_loops_by_process_id: dict[int, asyncio.AbstractEventLoop] = {}
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -31,7 +31,7 @@ def _make_blocking(
 
 
 class Client:
-    """The calls of AsyncClient, blocking and thread-safe. The first call starts the client's thread."""
+    """The calls of AsyncClient, blocking and thread-safe. All clients of a process share one I/O thread."""
 
     write_edges = _make_blocking(AsyncClient.write_edges)
     ban_nodes = _make_blocking(AsyncClient.ban_nodes)
@@ -59,33 +59,34 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Fails the calls that are still running, and ends the client's thread."""
+        """Fails the calls that are still running, and closes the client's connections."""
         with self._lock:
             loop = None if self._is_closed or self._process_id != os.getpid() else self._loop
             self._is_closed = True
         if loop is not None:
-            asyncio.run_coroutine_threadsafe(self._finish_calls(), loop).result()
-            loop.call_soon_threadsafe(loop.stop)
+            asyncio.run_coroutine_threadsafe(self._async_client.close(), loop).result()
 
     def _get_loop(self) -> asyncio.AbstractEventLoop:
         if self._is_closed:
             raise StitchgraphError("CANCELLED", "the client is closed")
         if self._loop is None:
             self._process_id = os.getpid()
-            self._loop = asyncio.new_event_loop()
-            threading.Thread(target=_run_loop, args=(self._loop,), name="stitchgraph", daemon=True).start()
+            self._loop = _get_shared_loop(self._process_id)
         elif self._process_id != os.getpid():
             raise RuntimeError("the client was used before this process was forked; make its first call after the fork")
         return self._loop
 
-    async def _finish_calls(self) -> None:
-        await self._async_client.close()
-        if tasks := asyncio.all_tasks() - {asyncio.current_task()}:
-            await asyncio.wait(tasks, timeout=_CLOSE_TIMEOUT_SECONDS)
 
+def _get_shared_loop(process_id: int) -> asyncio.AbstractEventLoop:
+    """Returns the event loop of `process_id`, and starts its thread on first use.
 
-def _run_loop(loop: asyncio.AbstractEventLoop) -> None:
-    try:
-        loop.run_forever()
-    finally:
-        loop.close()
+    grpc.aio has one notification socket for each process. Several event loops race to read it, and log BlockingIOError.
+    """
+    if process_id not in _loops_by_process_id:
+        loop = asyncio.new_event_loop()
+        # setdefault is atomic, and a forked process could inherit a lock in its acquired state.
+        if _loops_by_process_id.setdefault(process_id, loop) is loop:
+            threading.Thread(target=loop.run_forever, name="stitchgraph", daemon=True).start()
+        else:
+            loop.close()
+    return _loops_by_process_id[process_id]

@@ -20,6 +20,8 @@ from stitchgraph._schema import stitchgraph_pb2 as schema
 
 EdgeTuple = Edge | tuple[str | None, str | None] | tuple[str | None, str | None, str]
 
+_INVALID_UTF8 = b"\xff"
+
 
 def encode_key(key: str | None) -> bytes:
     """Leaves all validation to the server, which refuses or skips an empty key and a lone surrogate."""
@@ -36,11 +38,15 @@ def list_keys(name: str, keys: Iterable[str]) -> list[str]:
     return list(keys)
 
 
-def encode_edge(edge: EdgeTuple) -> schema.Edge:
+def encode_edge(edge: EdgeTuple, skip_invalid: bool) -> schema.Edge:
+    """With `skip_invalid`, a key or type that is not a str is sent as invalid UTF-8, so the server skips the edge."""
     if not isinstance(edge, tuple | list) or len(edge) not in (2, 3):
         raise TypeError(f"edge={edge!r} must be (source, target) or (source, target, type)")
-    source, target, edge_type = Edge(*edge)
-    return schema.Edge(source=encode_key(source), target=encode_key(target), type=encode_key(edge_type))
+    source, target, edge_type = (
+        _INVALID_UTF8 if skip_invalid and not isinstance(field, str | None) else encode_key(field)
+        for field in Edge(*edge)
+    )
+    return schema.Edge(source=source, target=target, type=edge_type)
 
 
 def encode_ban_write(nodes: Iterable[str], banned: bool, reason: str | None, reference: str | None) -> schema.WriteBans:
