@@ -5,8 +5,10 @@ import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Values;
 import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +27,19 @@ final class RecordFields {
      * @throws DataException if the field is not a string, an integer or a boolean, or if path matches several fields
      */
     static @Nullable String findCell(Object container, String path) {
+        return findText(container, path, value -> formatCell(path, value));
+    }
+
+    /** Like {@link #findCell}, but accepts any value. An object or an array is returned as JSON text. */
+    static @Nullable String findFreeText(Object container, String path) {
+        return findText(container, path, value -> Values.convertToString(null, value));
+    }
+
+    private static @Nullable String findText(Object container, String path, Function<Object, String> formatter) {
         String name = findName(container, path);
         if (name != null) {
-            return formatCell(path, getValue(container, name));
+            Object value = getValue(container, name);
+            return value == null ? "" : formatter.apply(value);
         }
         int dotIndex = path.indexOf('.');
         String parentName = dotIndex < 0 ? null : findName(container, path.substring(0, dotIndex));
@@ -38,7 +50,7 @@ final class RecordFields {
         if (parent != null && !hasFields(parent)) {
             throw new DataException("the field '" + parentName + "' must be an object");
         }
-        return parent == null ? "" : findCell(parent, path.substring(dotIndex + 1));
+        return parent == null ? "" : findText(parent, path.substring(dotIndex + 1), formatter);
     }
 
     private static @Nullable String findName(Object container, String name) {
@@ -66,10 +78,7 @@ final class RecordFields {
         return container instanceof Struct struct ? struct.getWithoutDefault(name) : ((Map<?, ?>) container).get(name);
     }
 
-    private static String formatCell(String path, @Nullable Object value) {
-        if (value == null) {
-            return "";
-        }
+    private static String formatCell(String path, Object value) {
         if (value instanceof String
                 || value instanceof Long
                 || value instanceof Integer

@@ -141,8 +141,8 @@ final class RecordMapper {
             throw new DataException("the field '" + bannedField + "' must be true or false, yes or no, or 1 or 0");
         }
         BanOptions options = BanOptions.NONE
-                .withReason(BanOptions.normalizeText(readCell(value, reasonField)))
-                .withReference(BanOptions.normalizeText(readCell(value, referenceField)));
+                .withReason(readNoteText(value, reasonField))
+                .withReference(readNoteText(value, referenceField));
         return new BanChange(createValidKey(0, cells), isBanned, options);
     }
 
@@ -170,6 +170,10 @@ final class RecordMapper {
 
     private static String readCell(Object value, String field) {
         return field.isEmpty() ? "" : Objects.requireNonNullElse(RecordFields.findCell(value, field), "");
+    }
+
+    private static @Nullable String readNoteText(Object value, String field) {
+        return field.isEmpty() ? null : BanOptions.normalizeText(RecordFields.findFreeText(value, field));
     }
 
     private String createValidKey(int index, String[] cells) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.Edge;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -19,6 +20,7 @@ import org.apache.kafka.connect.errors.DataException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordMapperTest {
     private static final String LINKS =
@@ -90,6 +92,16 @@ class RecordMapperTest {
                 .put("cardId", 7);
         assertThat(mapEdges(LINKS, value))
                 .containsExactly(new Edge("account:123456789012345678901", "card:7", "paid_with"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"code\":4}", "[\"a\",\"b\"]", "1.5"})
+    void storesStructuredReasonAndReferenceAsText(String json) throws IOException {
+        Object note = parseJson(json);
+        var mapper = new RecordMapper(createConfig("bans=true"));
+
+        assertThat(mapper.mapBanChange(Map.of("node", "a:1", "banned", true, "reason", note, "reference", note)))
+                .isEqualTo(new RecordMapper.BanChange("a:1", true, new BanOptions(json, json, null)));
     }
 
     @Test

@@ -25,7 +25,12 @@ public record ColumnMapping(List<KeyColumn> keys, int valueIndex, int reasonInde
     }
 
     public boolean usesColumn(int index) {
-        return index == valueIndex || index == reasonIndex || index == referenceIndex || isKeyColumn(index);
+        return requiresExactValue(index) || index == reasonIndex || index == referenceIndex;
+    }
+
+    /** Returns true for a key, a type or a ban state. A reason or a reference accepts the text of any value. */
+    public boolean requiresExactValue(int index) {
+        return index == valueIndex || isKeyColumn(index);
     }
 
     public boolean isKeyColumn(int index) {

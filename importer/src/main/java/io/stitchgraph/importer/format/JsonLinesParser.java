@@ -1,6 +1,7 @@
 package io.stitchgraph.importer.format;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -16,6 +17,7 @@ import io.stitchgraph.importer.file.InputException;
 import io.stitchgraph.importer.record.ExportSummary;
 import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Locale;
@@ -169,6 +171,18 @@ public final class JsonLinesParser {
                         .replaceFirst("( \\(start marker at |: enable `| \\(not recognized as one since).*", "");
     }
 
+    /** Returns the text of the current value of json. An object or an array is consumed, and returned as compact JSON. */
+    static String readValueText(JsonParser json) throws IOException {
+        if (!json.currentToken().isStructStart()) {
+            return json.getText();
+        }
+        var text = new StringWriter();
+        try (JsonGenerator generator = JSON_FACTORY.createGenerator(text)) {
+            generator.copyCurrentStructure(json);
+        }
+        return text.toString();
+    }
+
     private static boolean hasField(TableSample sample, String name) {
         return !sample.findColumns(field -> ColumnNames.hasName(field, name)).isEmpty();
     }
@@ -232,7 +246,7 @@ public final class JsonLinesParser {
                     if (tokens.put(field, token) != null) {
                         return "the field '" + name + "' appears twice";
                     }
-                    texts.put(field, json.getText());
+                    texts.put(field, readValueText(json));
                 }
                 json.skipChildren();
             }
@@ -362,8 +376,8 @@ public final class JsonLinesParser {
                         node,
                         banned == JsonToken.VALUE_TRUE,
                         getVersion(),
-                        BanOptions.normalizeText(getKey(Field.REASON)),
-                        BanOptions.normalizeText(getKey(Field.REFERENCE)),
+                        getNoteText(Field.REASON),
+                        getNoteText(Field.REFERENCE),
                         null));
         return null;
     }
@@ -479,6 +493,10 @@ public final class JsonLinesParser {
     private @Nullable String getKey(Field field) {
         JsonToken token = tokens.get(field);
         return token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT ? texts.get(field) : null;
+    }
+
+    private @Nullable String getNoteText(Field field) {
+        return tokens.get(field) == JsonToken.VALUE_NULL ? null : BanOptions.normalizeText(texts.get(field));
     }
 
     private String describeInvalidField(Field field) {

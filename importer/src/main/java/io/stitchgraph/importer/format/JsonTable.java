@@ -144,13 +144,18 @@ public final class JsonTable implements Table {
                     while (cells.size() <= index) {
                         cells.add("");
                     }
-                    boolean isRepeated = !cells.set(index, json.getText()).isEmpty();
+                    boolean isRepeated = !cells.set(
+                                    index,
+                                    mapping != null && mapping.usesColumn(index)
+                                            ? JsonLinesParser.readValueText(json)
+                                            : json.getText())
+                            .isEmpty();
                     // A writer may have rounded a fraction, and some write false for a missing value.
                     if (mapping != null
                             && (token.isBoolean()
                                     ? mapping.isKeyColumn(index)
                                     : (token.isStructStart() || token == JsonToken.VALUE_NUMBER_FLOAT)
-                                            && mapping.usesColumn(index))) {
+                                            && mapping.requiresExactValue(index))) {
                         throw new InputException(lineNumber, "the field '" + name + "' must be one string or integer");
                     }
                     if (mapping != null && isRepeated && mapping.usesColumn(index)) {

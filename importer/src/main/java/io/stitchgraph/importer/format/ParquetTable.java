@@ -95,7 +95,8 @@ public final class ParquetTable implements Table {
             if (mapping.usesColumn(index) && columns.get(index).getMaxRepetitionLevel() > 0) {
                 throw sample.createError(sample.describeColumn(index) + " is a list; write one row for each element");
             }
-            if (mapping.usesColumn(index) && (type == PrimitiveTypeName.DOUBLE || type == PrimitiveTypeName.FLOAT)) {
+            if (mapping.requiresExactValue(index)
+                    && (type == PrimitiveTypeName.DOUBLE || type == PrimitiveTypeName.FLOAT)) {
                 throw sample.createError(sample.describeColumn(index) + " has the type " + type
                         + ", which rounds long ids; save it as strings or as integers");
             }

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stitchgraph.client.BanChange;
 import io.stitchgraph.importer.file.InputFailure;
+import io.stitchgraph.importer.record.RecordSink;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** PyArrow wrote the Parquet fixtures: three payments in two row groups, with page checksums. */
@@ -248,6 +251,34 @@ class InputFormatsTest extends InputTestBase {
         parseBytes(readParquetFixture("decimal"), "--source-column=account", "--source-prefix=a:", "--link=card,c:");
 
         assertThat(formatEdges()).isEqualTo("a:100-c:70 a:12345678901234567890-c:71");
+    }
+
+    @Test
+    void acceptsParquetFractionsAsReferences() throws IOException {
+        RecordSink sink = parseBytes(
+                readParquetFixture("snappy"), "--bans", "--node-column=account", "--reference-column=amount");
+
+        assertThat(sink.getBans().getBannedNodes()).contains("1", "2");
+        assertThat(sink.getBadRowCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = "--bans --node-column=node --reason-column=reason --reference-column=reference")
+    void storesStructuredReasonsAndReferencesAsText(String arguments) throws IOException {
+        RecordSink sink = parseCase("""
+                {"reason": {"code": 4, "node": "b:1"}, "node": "a:1", "banned": true, "reference": null}
+                {"node": "a:2", "reason": ["a", "b"], "banned": true}
+                {"node": "a:3", "banned": true, "reason": NaN, "reference": 1.50}
+                """, arguments);
+
+        assertThat(sink.getBadRowCount()).isZero();
+        assertThat(sink.getBans().getBannedNodes())
+                .extracting(node -> sink.getBans().getState(node).listRow())
+                .containsExactly(
+                        new BanChange("a:1", true, 0, "{\"code\":4,\"node\":\"b:1\"}", null, null),
+                        new BanChange("a:2", true, 0, "[\"a\",\"b\"]", null, null),
+                        new BanChange("a:3", true, 0, null, "1.50", null));
     }
 
     @Test
