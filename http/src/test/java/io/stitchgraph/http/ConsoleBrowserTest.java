@@ -3,8 +3,11 @@ package io.stitchgraph.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.GraphPath;
 import io.stitchgraph.protocol.api.NearestBan;
+import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.ServerStatus.State;
 import java.net.URLEncoder;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 
 /** Drives the console against a fake service, whose searches find nothing. ConsoleIT uses real servers. */
 @Tag("slow")
@@ -312,6 +316,41 @@ class ConsoleBrowserTest {
 
         openPage("?node=card:9&version=1970-01-01T00:00:01.5Z");
         browser.waitForTexts("#past-notice", "This is the graph as of version 1. The latest version is 2.");
+    }
+
+    @Test
+    void isolatesAndWrapsTheReasonOfABan() throws Exception {
+        var note = new BanNote("ab\u2069\u202ecd", "W".repeat(BanNote.MAX_TEXT_BYTES), "");
+        server.connect()
+                .post(
+                        "/v1/bans",
+                        "{'nodes':['card:9'],'banned':true,'reason':'%s','reference':'%s'}"
+                                .formatted(note.reason(), note.reference()));
+        var path = new GraphPath(List.of("card:9".getBytes(UTF_8)), List.of(), 0, note);
+        server.service.searchOutcome = new NearestBan.Answer(path, new ReadStamp(0, 0));
+
+        openPage("?node=card:9");
+
+        browser.waitForTexts("#path bdi", "ab<U+2069><U+202E>cd", note.reference());
+        browser.waitForTexts("#ban-history bdi", "ab<U+2069><U+202E>cd", note.reference());
+        WebElement steps = browser.findElement("#path ol");
+        assertThat(steps.getDomProperty("scrollWidth")).isEqualTo(steps.getDomProperty("clientWidth"));
+    }
+
+    @Test
+    void limitsAReasonInBytesAndReportsARefusalAsDefinite() throws Exception {
+        server.addStar("card:9", 1);
+        openPage("?node=card:9");
+        browser.waitForTexts("#ban", "Ban");
+        browser.click("#ban");
+        WebElement reason = browser.findElement("#reason");
+        reason.sendKeys("\u00e4".repeat(129), Keys.ENTER);
+        assertThat(reason.getDomProperty("validationMessage")).contains("258 bytes");
+
+        server.service.failure = ErrorCode.INVALID_ARGUMENT;
+        reason.sendKeys(Keys.BACK_SPACE, Keys.ENTER);
+
+        browser.waitForTextContaining("#action-result", "was refused, and nothing has changed");
     }
 
     @Test

@@ -3,6 +3,8 @@ import { showActionResult, showPendingAction } from "./action-result.js";
 import { callApi } from "./api.js";
 import { createElement, showDialog } from "./dom.js";
 
+const MAX_NOTE_BYTES = 256;
+
 /** Resolves to { reason, reference }, or to null if the user cancels. */
 export async function confirmBanChange({ key, isBanned, exists }) {
   const verb = isBanned ? "Unban" : "Ban";
@@ -12,7 +14,7 @@ export async function confirmBanChange({ key, isBanned, exists }) {
       id: name.toLowerCase(),
       ariaLabel: name,
       placeholder: `${name} (optional)`,
-      maxLength: 256,
+      oninput: ({ target }) => validateByteCount(target),
     }),
   );
   const consequence = exists
@@ -29,6 +31,14 @@ export async function confirmBanChange({ key, isBanned, exists }) {
     exists ? verb : "Create and ban",
   );
   return isConfirmed ? { reason: reason.value.trim(), reference: reference.value.trim() } : null;
+}
+
+/** An invalid input keeps the dialog open. */
+function validateByteCount(input) {
+  const byteCount = new TextEncoder().encode(input.value.trim()).length;
+  input.setCustomValidity(
+    byteCount > MAX_NOTE_BYTES ? `The text has ${byteCount} bytes of UTF-8, and the limit is ${MAX_NOTE_BYTES}.` : "",
+  );
 }
 
 /**
@@ -53,10 +63,11 @@ export async function submitBanChange({ key, isBanned, exists }, basedOnVersion,
     }
     return true;
   } catch (error) {
-    showActionResult(
-      "bad",
-      `${subject} was not confirmed; press Latest to see whether it took effect. ${error.message}`,
-    );
+    const outcome =
+      error.code === "INVALID_ARGUMENT"
+        ? "was refused, and nothing has changed"
+        : "was not confirmed; press Latest to see whether it took effect";
+    showActionResult("bad", `${subject} ${outcome}. ${error.message}`);
     return false;
   }
 }

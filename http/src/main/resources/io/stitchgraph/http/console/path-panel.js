@@ -1,6 +1,6 @@
 // Searches for the nearest ban, and explains the result in words.
 import { callApi } from "./api.js";
-import { formatBanNote } from "./ban-history.js";
+import { createBanNote } from "./ban-history.js";
 import { createBadge, createElement, createFailureNotice, formatCount, getElement } from "./dom.js";
 
 export const NO_PATH = { found: false, nodes: [], edges: [] };
@@ -61,8 +61,8 @@ function createSteps({ nodes, edges, reason, reference }, onSelect) {
     ` ${type === "link" ? "is linked to" : type.replaceAll("_", " ")} `,
     createKey(target),
   ]);
-  const note = formatBanNote({ reason, reference });
-  steps.push([createKey(nodes.at(-1)), " is ", createElement("strong", {}, "banned"), note && `: ${note}`]);
+  const note = createBanNote({ reason, reference });
+  steps.push([createKey(nodes.at(-1)), " is ", createElement("strong", {}, "banned"), ...note]);
   return createElement("ol", {}, ...steps.map((step) => createElement("li", {}, ...step)));
 }
 
