@@ -240,6 +240,42 @@ class AccessControlTest {
     }
 
     @Test
+    void logsOnlyTheFailedStepsOfAnIncrement() throws Exception {
+        server = TestServer.startWithTokens(null);
+        server.access.setTokenHashes(Map.of(
+                Role.ADMIN, List.of(TestServer.hashToken("admin") + " standby"),
+                Role.WRITE, List.of(TestServer.hashToken("writer") + " analysts")));
+        String begin = "{'importId':7,'clusterId':'a1','afterVersion':0,'version':25}";
+        String finish = "{'importId':7}";
+        String adminHeader = "Authorization: Bearer admin";
+        var log = new ByteArrayOutputStream();
+        PrintStream standardError = System.err;
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try {
+            assertThat(server.connect()
+                            .post("/v1/replication/begin", begin, adminHeader)
+                            .status())
+                    .isEqualTo(200);
+            assertThat(server.connect()
+                            .post("/v1/replication/finish", finish, adminHeader)
+                            .status())
+                    .isEqualTo(200);
+            server.connect().post("/v1/replication/begin", begin, "Authorization: Bearer writer");
+            server.connect().post("/v1/replication/finish", finish, "Authorization: Bearer writer");
+            server.connect().post("/v1/replication/begin", "{}", adminHeader);
+            TestServer.waitUntil(() -> log.toString(UTF_8).split("Audit: ", -1).length > 3);
+        } finally {
+            System.setErr(standardError);
+        }
+
+        assertThat(log.toString(UTF_8))
+                .containsPattern("token=analysts .* path=/v1/replication/begin result=PERMISSION_DENIED")
+                .containsPattern("token=analysts .* path=/v1/replication/finish result=PERMISSION_DENIED")
+                .containsPattern("token=standby .* path=/v1/replication/begin result=INVALID_ARGUMENT")
+                .doesNotContain("result=OK");
+    }
+
+    @Test
     void requiresATokenForEveryCallExceptHealth() throws IOException {
         server = TestServer.startWithTokens(null);
         RawClient client = server.connect();

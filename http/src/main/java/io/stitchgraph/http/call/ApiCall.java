@@ -228,7 +228,7 @@ public abstract class ApiCall {
         releaseResources();
         long durationNanos = trace.startStep(RequestTrace.Step.SEND, nowNanos);
         context.statistics().recordRequest(route, error, durationNanos);
-        if (auditLine != null) {
+        if (auditLine != null && (error != null || requireNonNull(route).isSuccessAudited())) {
             auditLine.write(getRequestId(), error, context.workers());
         }
         if (durationNanos >= SlowRequestLog.THRESHOLD_NANOS && route != null && !route.isLongRunning()) {

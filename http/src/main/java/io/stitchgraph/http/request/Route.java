@@ -123,13 +123,17 @@ public enum Route {
                 : givenRole.compareTo(role) >= 0;
     }
 
-    /** Returns whether each call leaves a line with its token's name in the log. */
+    /** Returns whether a failed call leaves a line with its token's name in the log. */
     public boolean isAudited() {
         return switch (this) {
             case BANS, EXPORT, START_LOAD, CANCEL_OPERATION, BEGIN_RESTORE, ADD_RESTORE_BLOCKS -> true;
-            case BEGIN_INCREMENT, FINISH_INCREMENT -> false; // A standby has several a second.
             default -> role == Role.ADMIN;
         };
+    }
+
+    /** Returns whether a successful call leaves that line too. A standby applies several increments a second. */
+    public boolean isSuccessAudited() {
+        return isAudited() && this != BEGIN_INCREMENT && this != FINISH_INCREMENT;
     }
 
     /** Returns the value of the Allow header. HAProxy sends its probes with OPTIONS by default. */
