@@ -2,17 +2,12 @@ package io.stitchgraph.protocol.load;
 
 import io.stitchgraph.core.delta.DeltaBatch;
 import io.stitchgraph.core.delta.DeltaWriter;
-import io.stitchgraph.core.delta.StageDelta;
-import io.stitchgraph.platform.ByteReader;
-import io.stitchgraph.protocol.job.JobException;
 import io.stitchgraph.protocol.job.Worker;
-import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.protocol.restitch.GraphLabeler;
 import io.stitchgraph.protocol.restitch.KeyDictionary;
 import io.stitchgraph.protocol.restitch.LongArray;
 import io.stitchgraph.protocol.restitch.ReplicaReader;
 import io.stitchgraph.protocol.staging.GroupTable;
-import io.stitchgraph.storage.history.DeltaBlock;
 
 /**
  * Passes to a {@link MergeRound} what the versions since the last round have changed for the load. One shard's deltas
@@ -40,7 +35,7 @@ final class LiveChanges {
 
     /** Adds the changes in (afterVersion, version]. */
     void addChanges(long afterVersion, long version, Runnable next) {
-        replica.readDeltas(afterVersion, version, this::scanBlock, () -> {
+        replica.readDeltas(afterVersion, version, batch, this::scanRecord, () -> {
             // The summary of a heavy label does not reach its home.
             for (long label : forest.listHeavyLabels()) {
                 round.touchVertex(label);
@@ -54,22 +49,12 @@ final class LiveChanges {
         return voidKeyIndexes.getLength();
     }
 
-    private void scanBlock(DeltaBlock block) {
-        var deltas = new ByteReader(block.deltas());
-        if (StageDelta.decodeIfPresent(deltas) instanceof StageDelta.Activate) {
-            throw new JobException(JobFailure.Cause.UNAVAILABLE, "version " + block.version() + " activates a stage");
-        }
-        batch.beginVersion();
-        while (deltas.hasRemaining()) {
-            int count = batch.readRecords(deltas);
-            for (int index = 0; index < count; index++) {
-                switch (batch.kinds[index]) {
-                    case DeltaWriter.NODE -> scanNode(block.deltas(), batch.offsets[index], batch.lengths[index]);
-                    case DeltaWriter.LINK -> scanLink(batch.values[index]);
-                    case DeltaBatch.BAN_CHANGE -> {}
-                    default -> scanSummary(batch.labels[index]);
-                }
-            }
+    private void scanRecord(byte[] deltas, int index) {
+        switch (batch.kinds[index]) {
+            case DeltaWriter.NODE -> scanNode(deltas, batch.offsets[index], batch.lengths[index]);
+            case DeltaWriter.LINK -> scanLink(batch.values[index]);
+            case DeltaBatch.BAN_CHANGE -> {}
+            default -> scanSummary(batch.labels[index]);
         }
     }
 

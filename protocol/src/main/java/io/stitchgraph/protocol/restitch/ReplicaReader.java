@@ -6,7 +6,10 @@ import static java.util.Objects.requireNonNull;
 import io.stitchgraph.core.Keys;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.NodeBatch;
+import io.stitchgraph.core.delta.DeltaBatch;
+import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.job.JobException;
 import io.stitchgraph.protocol.job.Worker;
@@ -23,6 +26,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -133,8 +137,13 @@ public final class ReplicaReader {
         runBatches(0, count, version, createSlice, next);
     }
 
-    /** Passes the shard's delta blocks in (afterVersion, version], in order. */
-    public void readDeltas(long afterVersion, long version, Consumer<DeltaBlock> consumer, Runnable next) {
+    /**
+     * Decodes the shard's delta records in (afterVersion, version] into batch, in order. For each record, consumer gets
+     * the array to which the offsets of batch refer, and the record's index in batch. The job fails if one of those
+     * versions activates a stage.
+     */
+    public void readDeltas(
+            long afterVersion, long version, DeltaBatch batch, ObjIntConsumer<byte[]> consumer, Runnable next) {
         if (afterVersion >= version) {
             next.run();
             return;
@@ -148,9 +157,23 @@ public final class ReplicaReader {
                 result -> {
                     ShardUpdate update =
                             result.orElseThrow(() -> createFailure("have the deltas after version " + afterVersion));
-                    update.truncateAt(version).blocks().forEach(consumer);
-                    readDeltas(update.version(), version, consumer, next);
+                    update.truncateAt(version).blocks().forEach(block -> scanBlock(block, batch, consumer));
+                    readDeltas(update.version(), version, batch, consumer, next);
                 });
+    }
+
+    private static void scanBlock(DeltaBlock block, DeltaBatch batch, ObjIntConsumer<byte[]> consumer) {
+        var deltas = new ByteReader(block.deltas());
+        if (StageDelta.decodeIfPresent(deltas) instanceof StageDelta.Activate) {
+            throw new JobException(JobFailure.Cause.UNAVAILABLE, "version " + block.version() + " activates a stage");
+        }
+        batch.beginVersion();
+        while (deltas.hasRemaining()) {
+            int count = batch.readRecords(deltas);
+            for (int index = 0; index < count; index++) {
+                consumer.accept(block.deltas(), index);
+            }
+        }
     }
 
     /** Returns the index for one slice on the event loop. */

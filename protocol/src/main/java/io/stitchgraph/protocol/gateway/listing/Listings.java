@@ -241,85 +241,61 @@ public final class Listings {
     }
 
     private ExportChunk decodeChunk(ExportChunk.Position position, Bytes payload) {
-        long version = position.version();
-        return switch (position.section()) {
+        List<VersionedEdge> edges = List.of();
+        List<BanChange> banChanges = List.of();
+        List<ExportChunk.Node> nodes = List.of();
+        List<BareNode> bareNodes = List.of();
+        List<byte[]> removedNodes = List.of();
+        List<Edge> removedEdges = List.of();
+        Slice<?> decodedSlice = switch (position.section()) {
             case BAN_CHANGES -> {
-                Slice<BanChange> bans = GroupRequest.Scan.decodeSlice(payload, BanChange::decode);
-                yield new ExportChunk(
-                        version, List.of(), bans.items(), List.of(), List.of(), advance(position, bans.nextPosition()));
+                Slice<BanChange> slice = GroupRequest.Scan.decodeSlice(payload, BanChange::decode);
+                banChanges = slice.items();
+                yield slice;
             }
             case EDGES, UNSHIPPED_EDGES -> {
-                Slice<VersionedEdge> edges = GroupRequest.Scan.decodeSlice(payload, VersionedEdge::decode);
-                yield new ExportChunk(
-                        version,
-                        edges.items(),
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        advance(position, edges.nextPosition()));
+                Slice<VersionedEdge> slice = GroupRequest.Scan.decodeSlice(payload, VersionedEdge::decode);
+                edges = slice.items();
+                yield slice;
             }
             case BARE_NODES -> {
-                Slice<BareNode> nodes = GroupRequest.Scan.decodeSlice(payload, BareNode::decode);
-                yield new ExportChunk(
-                        version,
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        nodes.items(),
-                        advance(position, nodes.nextPosition()));
+                Slice<BareNode> slice = GroupRequest.Scan.decodeSlice(payload, BareNode::decode);
+                bareNodes = slice.items();
+                yield slice;
             }
             case REMOVED_NODES -> {
-                Slice<byte[]> keys = GroupRequest.Scan.decodeSlice(payload, ByteReader::readBytes);
-                yield new ExportChunk(
-                        version,
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        advance(position, keys.nextPosition()),
-                        keys.items(),
-                        List.of());
+                Slice<byte[]> slice = GroupRequest.Scan.decodeSlice(payload, ByteReader::readBytes);
+                removedNodes = slice.items();
+                yield slice;
             }
             case REMOVED_EDGES -> {
-                Slice<Edge> edges = GroupRequest.Scan.decodeSlice(payload, Edge::decode);
-                yield new ExportChunk(
-                        version,
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        advance(position, edges.nextPosition()),
-                        List.of(),
-                        edges.items());
+                Slice<Edge> slice = GroupRequest.Scan.decodeSlice(payload, Edge::decode);
+                removedEdges = slice.items();
+                yield slice;
             }
             case SALVAGE -> {
                 Slice<SalvagedWrites> slice = GroupRequest.Scan.decodeSlice(payload, SalvagedWrites::decode);
                 SalvagedWrites writes = slice.items().getFirst();
-                yield new ExportChunk(
-                        version,
-                        writes.edges(),
-                        writes.banChanges(),
-                        List.of(),
-                        writes.bareNodes(),
-                        advance(position, slice.nextPosition()));
+                edges = writes.edges();
+                banChanges = writes.banChanges();
+                bareNodes = writes.bareNodes();
+                yield slice;
             }
             case NODES -> {
                 // The items are decoded on the thread that reads them, so they get the immutable metadata.
                 ClusterMetadata metadata =
                         services.context().view().getMetadata().content();
-                Slice<ExportChunk.Node> nodes = GroupRequest.Scan.decodeSlice(payload, reader -> {
+                Slice<ExportChunk.Node> slice = GroupRequest.Scan.decodeSlice(payload, reader -> {
                     LabeledNode node = LabeledNode.decode(reader);
                     return new ExportChunk.Node(node.key(), metadata.formatComponentId(node.label()), node.banned());
                 });
-                yield new ExportChunk(
-                        version,
-                        List.of(),
-                        List.of(),
-                        nodes.items(),
-                        List.of(),
-                        advance(position, nodes.nextPosition()));
+                nodes = slice.items();
+                yield slice;
             }
         };
+        ExportChunk.Position next = advance(position, decodedSlice.nextPosition());
+        return new ExportChunk(
+                position.version(), edges, banChanges, nodes, bareNodes, next, removedNodes, removedEdges);
     }
 
     private ExportChunk.@Nullable Position advance(ExportChunk.Position position, byte @Nullable [] shardPosition) {

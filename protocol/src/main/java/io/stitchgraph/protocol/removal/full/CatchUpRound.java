@@ -4,7 +4,6 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.delta.DeltaBatch;
 import io.stitchgraph.core.delta.DeltaWriter;
-import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.job.IndexExchange;
@@ -20,7 +19,6 @@ import io.stitchgraph.protocol.staging.GroupTable;
 import io.stitchgraph.protocol.staging.GroupTotals;
 import io.stitchgraph.protocol.staging.LiveSummaries;
 import io.stitchgraph.storage.edge.PreviewCursor;
-import io.stitchgraph.storage.history.DeltaBlock;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -98,7 +96,8 @@ final class CatchUpRound implements EdgeExchange.Receiver {
         replica.readDeltas(
                 oldVersion,
                 version,
-                this::scanBlock,
+                batch,
+                this::scanRecord,
                 () -> worker.runExchange(
                         new EdgeExchange(worker.getShardId(), partitioner, state, cursor, this),
                         () -> findNodes(() -> readAbsorbedLabels(sendChanges))));
@@ -115,23 +114,12 @@ final class CatchUpRound implements EdgeExchange.Receiver {
         targetPositions.append(target);
     }
 
-    private void scanBlock(DeltaBlock block) {
-        var deltas = new ByteReader(block.deltas());
-        if (StageDelta.decodeIfPresent(deltas) instanceof StageDelta.Activate) {
-            throw new JobException(JobFailure.Cause.UNAVAILABLE, "version " + block.version() + " activates a stage");
-        }
-        batch.beginVersion();
-        while (deltas.hasRemaining()) {
-            int count = batch.readRecords(deltas);
-            for (int index = 0; index < count; index++) {
-                int kind = batch.kinds[index];
-                if (kind == DeltaWriter.NODE || kind == DeltaBatch.BAN_CHANGE) {
-                    addKey(state.keys.addKey(block.deltas(), batch.offsets[index], batch.lengths[index]));
-                } else if (kind == DeltaWriter.LINK
-                        && Labels.getHomeShard(batch.values[index]) == worker.getShardId()) {
-                    absorbedLabels.addRow(batch.values[index]);
-                }
-            }
+    private void scanRecord(byte[] deltas, int index) {
+        int kind = batch.kinds[index];
+        if (kind == DeltaWriter.NODE || kind == DeltaBatch.BAN_CHANGE) {
+            addKey(state.keys.addKey(deltas, batch.offsets[index], batch.lengths[index]));
+        } else if (kind == DeltaWriter.LINK && Labels.getHomeShard(batch.values[index]) == worker.getShardId()) {
+            absorbedLabels.addRow(batch.values[index]);
         }
     }
 

@@ -414,18 +414,7 @@ public final class ShardLog {
     private Checkpoint readCheckpoint(@Nullable Directory directory) {
         if (directory == null) {
             stages.getChunks().linkFiles(null, List.of());
-            return new Checkpoint(
-                    0,
-                    0,
-                    0,
-                    0,
-                    false,
-                    false,
-                    List.of(),
-                    ShardStages.Stored.EMPTY,
-                    ShippingState.create(context.partitioner(), 0),
-                    new BackfillProgress(),
-                    null);
+            return createEmptyCheckpoint(null);
         }
         try {
             CheckedFiles.Content content = CheckedFiles.readFile(directory, STATE_FILE, 1, FORMAT_VERSION);
@@ -457,19 +446,23 @@ public final class ShardLog {
                     progress,
                     null);
         } catch (CorruptDataException exception) {
-            return new Checkpoint(
-                    0,
-                    0,
-                    0,
-                    0,
-                    false,
-                    false,
-                    List.of(),
-                    ShardStages.Stored.EMPTY,
-                    ShippingState.create(context.partitioner(), 0),
-                    new BackfillProgress(),
-                    exception.toString());
+            return createEmptyCheckpoint(exception.toString());
         }
+    }
+
+    private Checkpoint createEmptyCheckpoint(@Nullable String damage) {
+        return new Checkpoint(
+                0,
+                0,
+                0,
+                0,
+                false,
+                false,
+                List.of(),
+                ShardStages.Stored.EMPTY,
+                ShippingState.create(context.partitioner(), 0),
+                new BackfillProgress(),
+                damage);
     }
 
     private void addWrites(ShardEntry entry) {
