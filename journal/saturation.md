@@ -28,9 +28,14 @@ The vCPUs waited 29, 15 and 16 s in the runs after, and 63, 21 and 13 s in those
 | Saturation on 20 cores | 705, 590, 879; 343, 428, 458 | Not run in turn; see below | 1.65 | 4: **missed** |
 | Write-then-check p99 at the full rate, ms | 11.5, 7.6, 7.6; 19.2, 10.3, 9.1 | 19.5, 12.2, 12.8; 37.8, 14.1, 29.2 | 0.74, then 0.44 | 0.5: **not shown**, since one pair has 0.87 |
 | Fresh read p99 | 4.8, 3.1, 3.3; 7.8, 3.9, 3.4 | 6.5, 4.9, 4.6; 13.0, 5.6, 7.8 | 0.85, then 0.63 | 0.5: **missed** |
-| `bin/compare-peers` | | Not run | | 6: **not shown** |
+| `bin/compare-peers --quick --server-cpus 0-7 --client-cpus 8-23`, thousand edges/s | | 397, 388, below 253; PostgreSQL 115 and Redis 110, one run each | 3.4 | 6: **missed** |
 | The client's CPU for each call, µs | [2.8 to 3.0; 8.7 to 9.4](payment-cpu.md#against-050) | Unchanged | 0.33 | 8 for a payment: met against a stub |
-| `import --bulk` of 10 million rows, s | 17.3, 17.6, 18.3 on 20 cores | See below | | 10: **not shown** |
+| `import --bulk` of 10 million rows, s | 17.3, 17.6, 18.3 | 13.2, 11.5, 21.3; 24.6 in one run | 0.54 | 10 s: **missed** |
+| `export` directly after it, s | | 6.5, 6.0, 12.9; 7.2 | 0.90 | |
+| The command `component`, s | | 0.8, 0.8, 1.5; 0.8 | 1 | |
+
+The comparison with other stores and the last three rows are of 246c6fe6 on a third host, and the import shares 20 cores with its three servers. The vCPUs waited 2.4, 0.4 and 212 s in its three runs, and the third comparison was stopped before a step had passed.
+That comparison is limited by its query p99 of 10 ms: at about 500,000 edges/s the servers keep up on 7.3 to 7.5 cores, with a query p99 of 24 to 66 ms. 0.5.0 had a ratio of 3.3 to 4.0 on another host, so no gain is shown, and whether batches on the HTTP threads help or hurt there is open.
 
 The host disturbed the first pair and the second run before. Their one calm pair has 1.49 on 8 cores, so the gain of this entry's changes at saturation is within the noise of the hosts.
 
@@ -98,13 +103,18 @@ Four times 0.5.0's rate would need writes of under 4 ms at 1.7 million edges/s. 
 
 ## Other loads and commands
 
-These are single runs on the shared machine, with 8 cores for three servers. Both versions had the new load generator.
+These are single runs on the shared machine, with 8 cores for three servers. Both versions had the new load generator, on loaded cores. The servers used only 4 to 7 cores, so the CPU times say more than the rates. The earlier collapse of `chains` did not recur, and remains unexplained.
 
 | Load | 0.5.0: edges/s, µs | After | Ratio |
 | --- | --- | --- | --- |
 | `long-keys`, 2 million edges preloaded | 142,000, 105 | 103,000, 134 | **0.73**, from 0.65 |
+| The same again | 131,000, 109 | 126,000, 124 | **0.96** |
+| `chains`, 4 million preloaded like the others | 137,000, 74 | 126,000, 91 | **0.92**, from 0.99 |
+| `default` over HTTP | 157,000, 95 | 214,000, 82 | 1.37, from 0.93 |
+| `hot-key` | 233,000, 52 | 293,000, 47 | 1.25, from 1.39 |
+| `checkout` | 310,000, 39 | 319,000, 33 | 1.03, from 1.21 |
 
-**Long keys are still slower than in 0.5.0.** The servers used 5.5 of 8 cores, so they waited, probably for the disk. An edge is logged where it arrives, also if it is a repeat, and a new one twice more for its two entries.
+**Long keys are still slower than in 0.5.0.** In the first run the servers used 5.5 of 8 cores, so they waited, probably for the disk. An edge is logged where it arrives, also if it is a repeat, and a new one twice more for its two entries.
 By that count a payment puts 7.8 KB into the logs of three replicas, or 320 MB/s in this run, against 2 KB in 0.5.0. The edges of a payment share their source, so a record that refers to the previous source would save a quarter of it. That changes the formats of logs and shipments, and is not built.
 
 | Command, on the same 8 cores as the servers | 0.5.0 | After |
@@ -114,4 +124,4 @@ By that count a payment puts 7.8 KB into the logs of three replicas, or 320 MB/s
 | `--version`, three runs | 0.61, 0.44, 0.51 | 0.68, 0.72, 0.74 |
 | `component` | 0.71, 0.89, 1.13 | 1.02, 0.86, 0.89 |
 
-The export passes the reverse entries, and now also the repeats that the load has left to later merges. Those two shares were not separated.
+The export passes the reverse entries, and now also the repeats that the load has left to later merges. Those two shares were not separated, and with spare cores the export was no slower.
