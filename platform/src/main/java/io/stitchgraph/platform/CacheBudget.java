@@ -21,6 +21,7 @@ public final class CacheBudget {
     private final Set<Entry> entries = new LinkedHashSet<>();
     private long spareBytes = Long.MAX_VALUE;
     private long jobBytes;
+    private long rebuildBytes;
     private long usedBytes;
 
     public long getUsedBytes() {
@@ -43,6 +44,12 @@ public final class CacheBudget {
         evictExcess();
     }
 
+    /** Sets how much of the spare memory a label index uses that is being built beside the one that it will replace. */
+    public void setRebuildBytes(long byteCount) {
+        rebuildBytes = byteCount;
+        evictExcess();
+    }
+
     /** Returns whether entry fits, which then counts until it is released or evicted. */
     public boolean reserveEntry(Entry entry) {
         if (entry.getByteCount() > getFreeBytes()) {
@@ -60,7 +67,7 @@ public final class CacheBudget {
     }
 
     private long getMaxBytes() {
-        return (spareBytes - jobBytes) / 2;
+        return (spareBytes - jobBytes - rebuildBytes) / 2;
     }
 
     private void evictExcess() {

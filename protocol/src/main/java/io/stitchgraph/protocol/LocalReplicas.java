@@ -37,6 +37,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -93,11 +94,12 @@ final class LocalReplicas implements LocalData {
             ReplicationHost host,
             RootLink rootLink,
             GroupCaller groupCaller,
-            Supplier<Capacity> capacity) {
+            Supplier<Capacity> capacity,
+            LongSupplier maxRebuildBytes) {
         this.context = context;
         this.foundingPlacement = foundingPlacement;
         this.host = host;
-        labelResources = new LabelResources(context);
+        labelResources = new LabelResources(context, maxRebuildBytes);
         this.rootLink = rootLink;
         this.groupCaller = groupCaller;
         Directory dataDirectory = context.platform().dataDirectory();

@@ -124,7 +124,13 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(
-                context, foundingPlacement, host, rootLink, gateway.getGroupCaller(), this::measureCapacity);
+                context,
+                foundingPlacement,
+                host,
+                rootLink,
+                gateway.getGroupCaller(),
+                this::measureCapacity,
+                this::getMaxRebuildBytes);
         migration = new Migration(context, replicas, gateway.getOperations());
         upgrade = new RollingUpgrade(context, rootLink);
         recoveryEpochsFilter = new RecoveryEpochsFilter(context, replicas);
@@ -422,5 +428,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     private boolean isSuspended() {
         return monitor.getSuspensionReason() != null;
+    }
+
+    private long getMaxRebuildBytes() {
+        return monitor.getMaxRebuildBytes();
     }
 }

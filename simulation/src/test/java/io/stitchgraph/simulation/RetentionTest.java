@@ -418,6 +418,55 @@ class RetentionTest {
         assertThat(sumLabelBytes()).isLessThan(loadedBytes / 20);
     }
 
+    /** All replicas rebuild at once, and again after a restart, so exceeding the memory would end the shard. */
+    @Test
+    void waitsForTheMemoryOfASecondIndex() {
+        long version =
+                removals.loadEdges(createStar("hub:" + "x".repeat(200), 10_000)).getVersion();
+        limitFreeMemory(sumLabelBytes() / 5);
+
+        Retainer retainer = startRetention(version);
+        script.runFor(Duration.ofSeconds(10));
+        assertThat(retainer.findStatus().progress().phase()).contains("out of memory for a second label index");
+        restartServers();
+        script.runFor(Duration.ofSeconds(10));
+        assertThat(retainer.isDone()).isFalse();
+        removals.writeEdges(createStar("later:", 3));
+        assertThat(script.readNode(0, "later:").size()).isEqualTo(4);
+
+        limitFreeMemory(sumLabelBytes());
+        waitForEnd(retainer);
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void freesAFullServerIfTheNewIndexIsSmall() {
+        String hub = "hub:" + "x".repeat(200);
+        removals.loadEdges(createStar(hub, 10_000));
+        Remover remover = removals.startRemoval(
+                Selection.selectNodes(List.of(hub), /* blocks= */ false), /* removesIsolatedNodes= */ true);
+        long version = removals.waitForResult(remover).version();
+        long fullBytes = sumLabelBytes();
+        limitFreeMemory(fullBytes / 10);
+
+        runRetention(version);
+
+        assertThat(sumLabelBytes()).isLessThan(fullBytes / 10);
+    }
+
+    private void limitFreeMemory(long freeBytes) {
+        script.runFor(Duration.ofSeconds(10));
+        long maxBytes = freeBytes
+                + sumLabelBytes()
+                + IntStream.range(0, 3)
+                        .mapToLong(shardId -> script.getReplica(0, shardId).getEdgeIndexBytes())
+                        .sum();
+        script.cluster
+                .getServerIds()
+                .forEach(id -> script.getServer(id).getMemory().setMaxIndexBytes(maxBytes));
+        script.runFor(Duration.ofSeconds(2));
+    }
+
     private long sumLabelBytes() {
         return IntStream.range(0, 3)
                 .mapToLong(

@@ -91,6 +91,11 @@ final class CapacityMeter {
                         .orElse(null));
     }
 
+    /** Returns the memory that an index may take while it is built beside another, which includes the margin for bans. */
+    long computeMaxRebuildBytes() {
+        return Math.max(maxMemoryBytes - memoryBytes, (long) ((1 - MAX_SHARE_FOR_SMALL_BANS) * maxMemoryBytes));
+    }
+
     /** Each percentage reaches 100 when edges are refused. */
     void addGauges(Map<String, Long> gauges) {
         long usedDiskBytes = disk.totalBytes() - disk.freeBytes();

@@ -198,6 +198,10 @@ public final class ServerMonitor {
         return measureCapacity().getCapacity();
     }
 
+    public long getMaxRebuildBytes() {
+        return measureCapacity().computeMaxRebuildBytes();
+    }
+
     private CapacityMeter measureCapacity() {
         return new CapacityMeter(context, shards, rootReplica.get(), blocks.get(), gatewayCount.getAsInt());
     }

@@ -47,7 +47,7 @@ public final class RecordingServer {
                         (_, message) -> sentMessages.add(new Sent<>(serverId, message))),
                 new ClusterView(serverId, settings, PlacementPlanner.createFoundingPlacement(settings)),
                 new long[Counter.values().length]);
-        labelResources = new LabelResources(context);
+        labelResources = new LabelResources(context, () -> Long.MAX_VALUE);
         machines.getNetwork().setFilter((_, receiverId, frame) -> {
             var reader = new ByteReader(frame);
             reader.readByte(); // The wire version.

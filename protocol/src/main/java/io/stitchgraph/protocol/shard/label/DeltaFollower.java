@@ -139,6 +139,11 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
         return baseInstaller.hasFailed();
     }
 
+    /** Returns true while {@link #installBase} waits for the memory for a second index. */
+    public boolean lacksMemoryForBase() {
+        return baseInstaller.lacksMemory();
+    }
+
     /** Durably deletes the files that the labels no longer use, and then runs onDone. They must have the base of retention. */
     public void deleteUnusedFiles(StageRequest.CommitRetention retention, Runnable onDone) {
         historyWriter.accept(directory -> {

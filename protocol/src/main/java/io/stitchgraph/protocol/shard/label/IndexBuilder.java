@@ -30,6 +30,8 @@ final class IndexBuilder {
         RUNNING,
         /** The files have the new base, and the index has every block that the history has before its first gap. */
         CURRENT,
+        /** The index has outgrown maxIndexBytes, and the files are unchanged. */
+        TOO_LARGE,
         FAILED
     }
 
@@ -70,7 +72,11 @@ final class IndexBuilder {
     }
 
     /** @param durableVersion the replica has reported it, so the new index and the copy of the history must reach it */
-    State runStep(DeltaHistory history, long durableVersion) {
+    State runStep(DeltaHistory history, long durableVersion, long maxIndexBytes) {
+        if (!isCommitted && index.getMemoryBytes() > maxIndexBytes) {
+            abortCopy();
+            return State.TOO_LARGE;
+        }
         try {
             if (baseChunkCount < base.chunkCount()) {
                 applyChunks(base.baseId(), baseChunkCount, base.chunkCount(), chunk -> {

@@ -1,16 +1,23 @@
 package io.stitchgraph.protocol.shard.label;
 
 import io.stitchgraph.protocol.cluster.ServerContext;
+import java.util.function.LongSupplier;
 
-/** The limits that the label stores of one server share. Owned by the event loop. */
+/**
+ * The limits that the label stores of one server share. Owned by the event loop.
+ *
+ * @param maxRebuildBytes measures the memory that is left for an index which is built beside another
+ */
 public record LabelResources(
+        LongSupplier maxRebuildBytes,
         SnapshotLimiter snapshotLimiter,
         ActivationLimiter activationLimiter,
         DeltaBudget deltaBudget,
         FetchLimiter fetchLimiter,
         String directoryName) {
-    public LabelResources(ServerContext context) {
+    public LabelResources(ServerContext context, LongSupplier maxRebuildBytes) {
         this(
+                maxRebuildBytes,
                 new SnapshotLimiter(context.platform().loop()),
                 new ActivationLimiter(),
                 new DeltaBudget(context.platform().memory()),
@@ -20,6 +27,6 @@ public record LabelResources(
 
     /** Returns the same limits, for stores whose files are in another directory. */
     public LabelResources withDirectoryName(String name) {
-        return new LabelResources(snapshotLimiter, activationLimiter, deltaBudget, fetchLimiter, name);
+        return new LabelResources(maxRebuildBytes, snapshotLimiter, activationLimiter, deltaBudget, fetchLimiter, name);
     }
 }

@@ -122,7 +122,7 @@ public final class ShardRetention {
             stopLeading();
         }
         if (labels.getBase().version() < retention.baseVersion()) {
-            return "rebuilding its labels";
+            return follower.lacksMemoryForBase() ? "out of memory for a second label index" : "rebuilding its labels";
         }
         if (retention.oldestVersion() < poll.oldestVersion()) {
 
