@@ -126,6 +126,8 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [New addresses of a host name](client-addresses.md)
 - [Rules for each row instead of guesses from a sample](import-row-rules.md)
 - [An export only adds](exports-only-add.md)
+- [The change feed](change-feed.md)
+- [Increments, the standby and the default shard count](increments-and-standby.md)
 
 ## Testing
 

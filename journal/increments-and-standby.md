@@ -1,0 +1,33 @@
+# Increments and the standby
+
+**Problem.** Copy what has changed between two versions into a cluster with other shards, versions and ids, such that a kill on either side leaves no gap and resurrects nothing.
+
+## An increment is a difference of states
+
+| Option | Outcome |
+| --- | --- |
+| A log of the operations | A rule for a range, a load or an age has no meaning in another cluster, and the log would be a new stored format. Not built. |
+| **The difference of two readable versions** | No new format. Removals, blocks and bans come first, then the edges. A removal by a rule costs a scan, and becomes a list of edges. |
+
+## Fencing
+
+A delayed write of a killed `replicate` could restore an edge that the next increment has removed. So each attempt has an `importId`, and the root expires every write that was resolved before the last step.
+A gap in the versions is needed only when the cluster becomes read-only or writable. Each attempt derives the same request ids for its removals, so an earlier attempt's removal cannot run after a later one's edges.
+
+## The lag
+
+A history of confirmed versions would need no wall clock, but adds 500 ms to a lag of about 350 ms. The lag therefore uses the clocks of the standby alone: it reads its own time before it asks the source for a fresh version.
+
+## Erasure
+
+The standby cannot map the source's oldest version to one of its own, so it ends its whole history after each retention of the source. The source does not wait for a standby, because it keeps no state for one.
+
+## What failed
+
+- The calls that start an operation restarted their timeout after the check of the import state. 14 of 200 seeds found it.
+- `cluster start` never saw a restarted standby as ready, because it used a fresh read. The first run on real processes found it.
+- The short scans of an increment's head waited for each other. They now overlap.
+
+## The default shard count
+
+SHARDS
