@@ -26,8 +26,17 @@ The standby cannot map the source's oldest version to one of its own, so it ends
 
 - The calls that start an operation restarted their timeout after the check of the import state. 14 of 200 seeds found it.
 - `cluster start` never saw a restarted standby as ready, because it used a fresh read. The first run on real processes found it.
+- A ban without a reason keeps a banned node's reason, so an unban and a new ban in one increment left the old reason in the copy. Replaying the unban would have exposed the node, so an increment's bans replace the reason instead.
 - The short scans of an increment's head waited for each other. They now overlap.
 
 ## The default shard count
 
-SHARDS
+A default of at least 12 shards would let a small cluster grow further. These runs had 3 servers on 6 cores of a busy machine, at 30,000 edges/s for 6 s:
+
+| Shards | CPU time of a payment | A check's p50 | Its p99 |
+| --- | --- | --- | --- |
+| 3 | 255, 281 and 271 us | 8.5, 5.6 and 6.5 ms | 25, 20 and 29 ms |
+| 12 | 300, 286 and 221 us | 9.6, 6.0 and 31 ms | 50, 27 and 94 ms |
+
+The last run with 12 shards shared its cores with a test suite, and one further run gave no result. The runs are too noisy to show that 12 shards are free. Every replica also holds the rules of each removal, so a server's
+limit for removals would fall to a quarter. **The default stays the server count.** A move to a standby with more shards pauses the writes for about 2 s.
