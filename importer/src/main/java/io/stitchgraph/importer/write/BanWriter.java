@@ -9,6 +9,7 @@ import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.importer.record.BanSet;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,19 +60,27 @@ final class BanWriter {
 
     /**
      * Bans every node that an export of bans has banned. It prints each conflict before the ban that hides it, because a
-     * later run could not find it again.
+     * later run could not find it again. A node that is banned already keeps its reason and reference, which may be newer.
      */
     ExportConflicts writeExportBans(BanSet bans, PrintWriter errorWriter) {
-        ExportConflicts conflicts = ExportConflicts.readConflicts(exportClient, bans);
+        BanStates stored = readStates(exportClient, bans.selectNodes(BanSet.State::isFromExport));
+        Set<String> bannedNodes = new HashSet<>(stored.bannedNodes());
+        ExportConflicts conflicts = ExportConflicts.findConflicts(stored, bans);
         conflicts.printLists(errorWriter);
         Set<String> overriddenUnbans = new LinkedHashSet<>(conflicts.overriddenUnbans());
         long basedOnVersion = conflicts.version();
         for (List<String> nodes = bans.selectNodes(state -> state.isFromExport() && state.banned());
                 !nodes.isEmpty(); ) {
             long roundVersion = basedOnVersion;
-            BanResult result = writeBatches(bans, nodes, batch -> changeBans(exportClient, batch, true, roundVersion));
+            BanResult result = writeBatches(
+                    node -> bannedNodes.contains(node)
+                            ? BanOptions.NONE
+                            : bans.getState(node).getOptions(),
+                    nodes,
+                    batch -> changeBans(exportClient, batch, true, roundVersion));
             // These nodes were unbanned after the comparison.
             nodes = result.skippedNodes();
+            nodes.forEach(bannedNodes::remove);
             basedOnVersion = result.version();
             new ExportConflicts(
                             basedOnVersion,
@@ -84,7 +93,7 @@ final class BanWriter {
 
     /** Skips each node with an opposite decision after basedOnVersion, or with any if the cluster has lost that version. */
     void writeListStates(BanSet bans, List<String> nodes, boolean banned, long basedOnVersion) {
-        BanResult result = writeBatches(bans, nodes, batch -> {
+        BanResult result = writeBatches(node -> bans.getState(node).getOptions(), nodes, batch -> {
             try {
                 return changeBans(listClient, batch, banned, basedOnVersion);
             } catch (StitchgraphException exception) {
@@ -101,13 +110,13 @@ final class BanWriter {
      * A request has one reason, and a list may have another in each row, so the requests for each BATCH_SIZE nodes run
      * concurrently. Records the blocked nodes. The result's skippedNodes are only those with an opposite decision.
      */
-    private BanResult writeBatches(BanSet bans, List<String> nodes, Function<Batch, BanResult> writeBatch) {
+    private BanResult writeBatches(
+            Function<String, BanOptions> getOptions, List<String> nodes, Function<Batch, BanResult> writeBatch) {
         long version = 0;
         List<String> supersededNodes = new ArrayList<>();
         for (List<String> window : splitIntoBatches(nodes)) {
-            Map<BanOptions, List<String>> groups = window.stream()
-                    .collect(Collectors.groupingBy(
-                            node -> bans.getState(node).getOptions(), LinkedHashMap::new, Collectors.toList()));
+            Map<BanOptions, List<String>> groups =
+                    window.stream().collect(Collectors.groupingBy(getOptions, LinkedHashMap::new, Collectors.toList()));
             List<BanResult> results = groups.entrySet().stream()
                     .map(group -> new Batch(group.getValue(), group.getKey()))
                     .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, writeBatch))

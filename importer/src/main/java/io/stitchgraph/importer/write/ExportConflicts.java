@@ -30,7 +30,10 @@ public record ExportConflicts(long version, List<String> overriddenUnbans, List<
 
     /** Compares the exports of bans with the cluster, without changing it. */
     public static ExportConflicts readConflicts(StitchgraphClient client, BanSet bans) {
-        BanStates stored = BanWriter.readStates(client, bans.selectNodes(BanSet.State::isFromExport));
+        return findConflicts(BanWriter.readStates(client, bans.selectNodes(BanSet.State::isFromExport)), bans);
+    }
+
+    static ExportConflicts findConflicts(BanStates stored, BanSet bans) {
         return new ExportConflicts(
                 stored.version(),
                 stored.unbannedNodes().stream()
