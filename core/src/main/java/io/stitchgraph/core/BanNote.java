@@ -23,8 +23,12 @@ public record BanNote(String reason, String reference, String tokenName) {
 
     /** Returns whether a ban with this note adds to the history of a node that is banned with current. */
     public boolean supersedes(BanNote current) {
-        return !(reason.isEmpty() && reference.isEmpty())
-                && !(reason.equals(current.reason) && reference.equals(current.reference));
+        return !hasSameText(NONE) && !hasSameText(current);
+    }
+
+    /** Compares reason and reference, and ignores tokenName. */
+    public boolean hasSameText(BanNote other) {
+        return reason.equals(other.reason) && reference.equals(other.reference);
     }
 
     /** Returns an upper bound of the encoded size. */

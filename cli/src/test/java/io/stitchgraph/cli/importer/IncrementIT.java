@@ -43,6 +43,7 @@ class IncrementIT extends RestoreTestBase {
                 .mapToObj(index -> new Edge("account:" + index, "card:" + index / 3))
                 .toList());
         client.writeBans(List.of("account:1", "account:2", "account:3"), true);
+        client.changeBans(List.of("account:20"), true, BanOptions.NONE.withReason("chargeback"));
         runSuccessfully(cluster, "remove", "nodes", "address:old", "--block", "--yes");
         baseVersion = client.readVersion();
         runSuccessfully(copy, "import", exportGraph("full.jsonl", "--version=" + baseVersion));
@@ -60,6 +61,9 @@ class IncrementIT extends RestoreTestBase {
         client.changeBans(List.of("account:2", "account:4"), true, BanOptions.NONE.withReason("ring"));
         client.writeBans(List.of("account:temporary"), true);
         client.writeBans(List.of("account:temporary"), false);
+        // The second ban has no reason, so the copy must drop that of the first.
+        client.writeBans(List.of("account:20"), false);
+        client.writeBans(List.of("account:20"), true);
         client.writeNodes(List.of("account:bare"));
         runRemoval(Removal.ofNodes(List.of("account:3", "card:5"), false));
         runRemoval(Removal.ofEdges(List.of(new Edge("account:6", "card:2"), new Edge("account:7", "card:2")))
@@ -119,6 +123,17 @@ class IncrementIT extends RestoreTestBase {
 
         copyClient.writeBans(List.of("account:9"), true);
         assertThat(runCommand(copy, "import", increment).error()).contains("has taken another write");
+    }
+
+    @Test
+    void mergeOfOlderExportKeepsNewerReason() {
+        BanOptions newer = BanOptions.NONE.withReason("confirmed").withReference("CASE-2");
+        copyClient.changeBans(List.of("account:20"), true, newer);
+
+        runSuccessfully(
+                copy, "import", "--merge", directory.resolve("full.jsonl").toString());
+
+        assertThat(ExportedGraph.readFrom(copyClient, ReadMode.FRESH).bans()).containsEntry("account:20", newer);
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
  * @param firstResolvedVersion a version older than any at which an attempt can have taken effect
  * @param resolvedVersion the oldest version at which a fact in targets was read
  * @param removalVersion at least the version of each removal up to resolvedVersion
+ * @param clearsNote whether an empty note replaces that of a banned node too, as the bans of an increment need
  * @param ticket that of the last refusal, or {@link #NO_TICKET}
  */
 public record BanGroupRequest(
@@ -26,6 +27,7 @@ public record BanGroupRequest(
         boolean banned,
         OptionalLong basedOnVersion,
         BanNote note,
+        boolean clearsNote,
         long ticket,
         List<Target> targets)
         implements GroupRequest {
@@ -68,6 +70,7 @@ public record BanGroupRequest(
                 reader.readBoolean(),
                 reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty(),
                 BanNote.decode(reader),
+                reader.readBoolean(),
                 reader.readLong(),
                 reader.readList(in -> new Target(in.readBytes(), in.readBytes())));
     }
@@ -82,7 +85,8 @@ public record BanGroupRequest(
         writer.writeBoolean(banned).writeBoolean(basedOnVersion.isPresent());
         basedOnVersion.ifPresent(writer::writeVarint);
         note.encode(writer);
-        writer.writeLong(ticket)
+        writer.writeBoolean(clearsNote)
+                .writeLong(ticket)
                 .writeList(
                         targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()));
     }

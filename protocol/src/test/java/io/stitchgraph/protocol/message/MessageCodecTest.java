@@ -73,6 +73,7 @@ class MessageCodecTest {
                             true,
                             OptionalLong.of(2),
                             new BanNote("a", "b", "c"),
+                            true,
                             -7,
                             List.of(new BanGroupRequest.Target(new byte[] {65}, new byte[] {3})))),
             new CallRequest(

@@ -11,6 +11,7 @@ import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.Blocks;
@@ -238,6 +239,7 @@ public final class BanWrite extends Request<BanResult> {
                     banned,
                     basedOnVersion,
                     note,
+                    /* clearsNote= */ getImportId() != ImportState.NO_IMPORT,
                     ticket,
                     targets);
             services.dispatcher()

@@ -106,9 +106,14 @@ final class BanQueue {
 
         boolean needsNote(int index, BanDecision previous, BanRecords records) {
             BanNote current = records.findNote(keys.get(index).array(), Long.MAX_VALUE);
-            return previous.isBanned() == write.banned()
-                    ? write.banned() && write.note().supersedes(Objects.requireNonNullElse(current, BanNote.NONE))
-                    : current != null || !write.note().equals(BanNote.NONE);
+            if (previous.isBanned() != write.banned()) {
+                return current != null || !write.note().equals(BanNote.NONE);
+            }
+            BanNote effective = Objects.requireNonNullElse(current, BanNote.NONE);
+            return write.banned()
+                    && (write.clearsNote()
+                            ? !write.note().hasSameText(effective)
+                            : write.note().supersedes(effective));
         }
 
         boolean isConfirmed() {

@@ -56,6 +56,7 @@ class BanFenceTest {
                 true,
                 OptionalLong.empty(),
                 BanNote.NONE,
+                /* clearsNote= */ false,
                 BanGroupRequest.NO_TICKET,
                 List.of());
         List<String> responses = new ArrayList<>();

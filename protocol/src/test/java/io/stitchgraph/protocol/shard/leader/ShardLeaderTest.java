@@ -237,6 +237,7 @@ class ShardLeaderTest {
                 banned,
                 OptionalLong.of(0),
                 BanNote.NONE,
+                /* clearsNote= */ false,
                 ticket,
                 targets);
         server.runTask(() -> leader.handleBans(new Caller(server.context.messenger(), GATEWAY_ID, callId), attempt));
