@@ -15,8 +15,10 @@ import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.Removal;
+import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.importer.increment.Replicator;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -125,6 +127,33 @@ class StandbyIT {
         assertThat(readReplicateLog()).contains("promoted");
         runSuccessfully(standby, "audit");
         standbyClient.writeEdges(List.of(new Edge("a:1", "b:1")));
+    }
+
+    /** A retention needs every server, and a cluster refuses more than 16 unfinished ones. */
+    @Test
+    void keepsCopyingThroughRetentionsWhileStandbyServerIsDown() throws Exception {
+        sourceClient.writeEdges(List.of(new Edge("account:1", "card:1")));
+        long firstVersion = copyIncrement().version();
+        standby.stopServer(SERVER_COUNT - 1);
+        IntStream.range(0, 16).forEach(_ -> standbyClient.startRetention(firstVersion));
+        long oldestVersion = sourceClient.writeEdges(List.of(new Edge("account:2", "card:1")));
+        copyIncrement();
+        sourceClient.awaitOperation(sourceClient.startRetention(oldestVersion).operationId(), _ -> {});
+
+        long lastVersion = sourceClient.writeEdges(List.of(new Edge("account:3", "card:1")));
+        assertThat(copyIncrement().sourceVersion()).isGreaterThanOrEqualTo(lastVersion);
+
+        standby.startServer(SERVER_COUNT - 1);
+        standbyClient.listOperations().forEach(started -> standbyClient.awaitOperation(started.operationId(), _ -> {}));
+        long standbyVersion = standbyClient.readReplication().version();
+        assertThat(copyIncrement().sourceOldestVersion()).isEqualTo(oldestVersion);
+        standbyClient.listOperations().forEach(started -> standbyClient.awaitOperation(started.operationId(), _ -> {}));
+        assertThat(standbyClient.getStatus().oldestVersion()).isGreaterThanOrEqualTo(standbyVersion);
+    }
+
+    /** A new instance reads the source's oldest version at once. */
+    private ReplicationStatus copyIncrement() {
+        return new Replicator(sourceClient, standbyClient).copyIncrement().standby();
     }
 
     /** The last round kills every server of the standby, and the one before it every server of the source. */

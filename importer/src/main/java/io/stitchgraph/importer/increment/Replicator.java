@@ -6,6 +6,7 @@ import io.stitchgraph.client.ExportReader;
 import io.stitchgraph.client.ExportRecord;
 import io.stitchgraph.client.IncrementPart;
 import io.stitchgraph.client.IncrementRecord;
+import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.StitchgraphClient;
@@ -29,6 +30,9 @@ public final class Replicator {
     private static final int STREAMS_PER_SERVER = 4;
     private static final int MAX_STREAM_COUNT = 64;
     private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** None ends while a server of the standby is down, and a cluster refuses more than 16, which would stop the copying. */
+    private static final int MAX_RUNNING_RETENTIONS = 8;
 
     /** The standby's state after an increment, and the edges that this attempt has copied. */
     public record Progress(ReplicationStatus standby, long edgeCount) {}
@@ -127,11 +131,23 @@ public final class Replicator {
      * After a retention on the source, ends the standby's history too, which purges the erased keys. standby is the state before the
      * current increment, whose afterVersion the source still had. Finishing it records sourceOldestVersion, so a failure in
      * between only repeats the retention. A restored cluster has recorded none, and may have imported an erasure.
+     *
+     * @return the sourceOldestVersion to record, which stays as it was if a later increment must start the retention
      */
-    private void followRetention(ReplicationStatus standby, long sourceOldestVersion) {
+    private long followRetention(ReplicationStatus standby, long sourceOldestVersion) {
         if (standby.sourceVersion() > 0 && sourceOldestVersion > standby.sourceOldestVersion()) {
+            if (countRunningRetentions() >= MAX_RUNNING_RETENTIONS) {
+                return standby.sourceOldestVersion();
+            }
             target.startRetention(standby.version());
         }
+        return sourceOldestVersion;
+    }
+
+    private long countRunningRetentions() {
+        return target.listOperations().stream()
+                .filter(operation -> operation.kind().equals("retention") && operation.state() == OperationStatus.State.RUNNING)
+                .count();
     }
 
     private IncrementWriter beginIncrement(IncrementRecord.Start start, long readTimeMillis) {
@@ -142,8 +158,7 @@ public final class Replicator {
     }
 
     private ReplicationStatus finishIncrement(IncrementWriter writer, ReplicationStatus before, ClusterStatus status) {
-        followRetention(before, status.oldestVersion());
-        return writer.finishIncrement(/* continues= */ false, status.oldestVersion());
+        return writer.finishIncrement(/* continues= */ false, followRetention(before, status.oldestVersion()));
     }
 
     /** In one stream, the head precedes the tail. */
