@@ -294,6 +294,29 @@ class RetentionTest {
     }
 
     @Test
+    void removesARangeAndALoadWhoseVersionsAreDeleted() {
+        long rangeVersion = removals.writeEdges(createStar("range:", 10));
+        BulkLoader load = removals.loadEdges(createStar("loaded:", 20));
+        removals.writeEdges(createStar("range:", 12));
+        long version = removals.writeEdges(createStar("loaded:", 5));
+        removals.dropCalls(call -> call instanceof StageRequest.AppendRules);
+        removals.startRemoval(Selection.selectNodes(List.of("range:0"), /* blocks= */ false));
+        removals.waitForDrop();
+        Retainer retainer = startRetention(version);
+        // It is accepted before the retention starts, and runs after that.
+        Remover undo = removals.startRemoval(Selection.selectLoad(load));
+        removals.stopDropping();
+
+        assertThat(removals.waitForResult(undo).counts()).containsEntry("removedEdgeCount", 15L);
+        waitForEnd(retainer);
+        runRetention(removals.waitForResult(undo).version());
+        Remover range = removals.startRemoval(Selection.selectVersions(rangeVersion, rangeVersion));
+        assertThat(removals.waitForResult(range).counts()).containsEntry("removedEdgeCount", 9L);
+        runRetention(removals.waitForResult(range).version());
+        assertThat(removals.runAudit(removals.waitForResult(range).version())).containsEntry("edgeCount", 7L);
+    }
+
+    @Test
     void exportsTheBanChangesFromBeforeTheOldestVersion() {
         removals.writeBan("lifted:", true);
         removals.writeBan("lifted:", false);
