@@ -146,7 +146,8 @@ public final class Replicator {
 
     private long countRunningRetentions() {
         return target.listOperations().stream()
-                .filter(operation -> operation.kind().equals("retention") && operation.state() == OperationStatus.State.RUNNING)
+                .filter(operation ->
+                        operation.kind().equals("retention") && operation.state() == OperationStatus.State.RUNNING)
                 .count();
     }
 
