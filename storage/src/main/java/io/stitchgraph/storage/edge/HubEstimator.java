@@ -25,6 +25,10 @@ final class HubEstimator {
     private final EdgeSource source;
     private final long afterVersion;
     private final Int2IntOpenHashMap countsByHash = new Int2IntOpenHashMap();
+
+    /** The last removal up to the read version that has a range of versions or a load, or 0. */
+    private final long lastUndoVersion;
+
     private int remainingCost;
 
     /** It decodes at most maxCost entries. */
@@ -32,6 +36,11 @@ final class HubEstimator {
         this.source = source;
         this.afterVersion = afterVersion;
         remainingCost = maxCost;
+        lastUndoVersion = source.history().removals().listVersionRules().stream()
+                .filter(rule -> rule.version() <= source.version() && !(rule.rule() instanceof RemovalRule.Expiry))
+                .mapToLong(RemovalIndex.VersionRule::version)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the maxCount candidates with the most entries, the largest last. */
@@ -70,11 +79,20 @@ final class HubEstimator {
                 return cursor.sortKey;
             }
             remainingCost--;
-            if (source.findFirstVersion(cursor) > afterVersion) {
+            if (mayBeAdded(cursor)) {
                 countsByHash.addTo(EdgeView.getSourceHash(cursor.sortKey), 1);
             }
         }
         return Long.MAX_VALUE;
+    }
+
+    /** A range or an undone load can match one run's versions of an edge, although it does not match those of all runs together. */
+    private boolean mayBeAdded(EdgeView entry) {
+        long firstVersion = source.findFirstVersion(entry);
+        return firstVersion > afterVersion
+                || (firstVersion == EdgeHistory.ABSENT
+                        && entry.getVersion(entry.laterCount) > afterVersion
+                        && entry.version < lastUndoVersion);
     }
 
     /** Counts the blocks from startSortKey on that begin with the same source hash as a neighbor. */

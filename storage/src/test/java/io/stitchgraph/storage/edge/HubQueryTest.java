@@ -45,6 +45,21 @@ class HubQueryTest {
         assertThat(findHubs(fixture, 12, 11, 2)).isEmpty();
     }
 
+    /** The expiry matches the first run alone, and the range the second alone. */
+    @Test
+    void findsHubWhoseVersionsInEachRunMatchARemoval() {
+        var fixture = new StoreFixture(1, StoreLimits.DEFAULT);
+        writeEdges(fixture, 1, createStar("ip:renewed", 0, 30));
+        var renewal = new EdgeBatch.Writer();
+        renewal.markPeriod(5);
+        StoreFixture.routeEdges(5, createStar("ip:renewed", 0, 30), renewal);
+        fixture.addBatch(renewal.toByteArray());
+        fixture.store.addRemoval(new Removal(6, List.of(new RemovalRule.Expiry(5))));
+        fixture.store.addRemoval(new Removal(7, List.of(new RemovalRule.VersionRange(5, 5))));
+
+        assertThat(findHubs(fixture, 7, 0, 1)).containsExactly("ip:renewed 30 30");
+    }
+
     @Test
     void separatesKeysWithOneHash() {
         var fixture = new StoreFixture(1, StoreLimits.DEFAULT, new Partitioner(7, 1, 1));

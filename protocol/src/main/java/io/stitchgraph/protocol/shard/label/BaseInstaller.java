@@ -68,7 +68,7 @@ final class BaseInstaller {
             return;
         }
         isRunning = true;
-        limiter.submitJob(onDone -> {
+        limiter.submitRebuild(onDone -> {
             if (!needsBase(stages)) {
                 isRunning = false;
                 onDone.run();

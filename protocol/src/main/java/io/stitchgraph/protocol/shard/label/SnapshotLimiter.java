@@ -16,9 +16,18 @@ public final class SnapshotLimiter {
     /** A snapshot's duration includes any suspension of the process. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+    /** A retention waits for the rebuild of an index, so a pause before one is shorter. */
+    private static final long MAX_PAUSE_BEFORE_REBUILD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final EventLoop loop;
     private final ArrayDeque<Consumer<Runnable>> jobs = new ArrayDeque<>();
     private boolean isJobRunning;
+    private int waitingRebuildCount;
+
+    /** Identifies the current pause, or else the next one. */
+    private long pauseIndex;
+
+    private boolean isPaused;
 
     SnapshotLimiter(EventLoop loop) {
         this.loop = loop;
@@ -32,6 +41,18 @@ public final class SnapshotLimiter {
         }
     }
 
+    /** Like {@link #submitJob}, with shorter pauses until job starts. */
+    void submitRebuild(Consumer<Runnable> job) {
+        waitingRebuildCount++;
+        if (isPaused) {
+            schedulePauseEnd(MAX_PAUSE_BEFORE_REBUILD_NANOS);
+        }
+        submitJob(onDone -> {
+            waitingRebuildCount--;
+            job.accept(onDone);
+        });
+    }
+
     public boolean isJobRunning() {
         return isJobRunning;
     }
@@ -41,8 +62,21 @@ public final class SnapshotLimiter {
         isJobRunning = true;
         jobs.getFirst().accept(() -> {
             isJobRunning = false;
-            loop.schedule(
-                    Math.min(PAUSE_FACTOR * (loop.getNanoTime() - startNanos), MAX_PAUSE_NANOS), this::startNextJob);
+            isPaused = true;
+            schedulePauseEnd(Math.min(
+                    PAUSE_FACTOR * (loop.getNanoTime() - startNanos),
+                    waitingRebuildCount > 0 ? MAX_PAUSE_BEFORE_REBUILD_NANOS : MAX_PAUSE_NANOS));
+        });
+    }
+
+    private void schedulePauseEnd(long delayNanos) {
+        long index = pauseIndex;
+        loop.schedule(delayNanos, () -> {
+            if (index == pauseIndex) {
+                pauseIndex++;
+                isPaused = false;
+                startNextJob();
+            }
         });
     }
 
