@@ -60,6 +60,13 @@ public final class EraseCommand implements Callable<Integer> {
                 runner.runRetention(client, oldestVersion);
             } else {
                 runner.printNote(describePurge(client, version));
+                client.listOperations().stream()
+                        .filter(operation -> operation.kind().equals("load")
+                                && (operation.state() == OperationStatus.State.RUNNING
+                                        || Objects.requireNonNullElse(operation.version(), 0L) > version))
+                        .forEach(load -> runner.printNote(
+                                "but if the bulk load %s has uploaded these keys, only a retention up to that load's version purges them"
+                                        .formatted(load.operationId())));
             }
         }
         return 0;

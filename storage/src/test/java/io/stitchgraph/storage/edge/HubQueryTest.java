@@ -50,10 +50,8 @@ class HubQueryTest {
     void findsHubWhoseVersionsInEachRunMatchARemoval() {
         var fixture = new StoreFixture(1, StoreLimits.DEFAULT);
         writeEdges(fixture, 1, createStar("ip:renewed", 0, 30));
-        var renewal = new EdgeBatch.Writer();
-        renewal.markPeriod(5);
-        StoreFixture.routeEdges(5, createStar("ip:renewed", 0, 30), renewal);
-        fixture.addBatch(renewal.toByteArray());
+        fixture.stageEntries(5, createStar("ip:renewed", 0, 30));
+        fixture.store.commitStage(5, 5);
         fixture.store.addRemoval(new Removal(6, List.of(new RemovalRule.Expiry(5))));
         fixture.store.addRemoval(new Removal(7, List.of(new RemovalRule.VersionRange(5, 5))));
 
