@@ -32,6 +32,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Logging a payment where it arrives, and shipping its edges](local-log.md)
 - [Pacing of links, and relays](link-pacing.md)
 - [Fewer packets and round trips after the local log](fewer-packets.md)
+- [Two tiers](two-tiers.md)
 
 ## Searches and removal
 

@@ -3,6 +3,7 @@ package io.stitchgraph.cli.cluster;
 import io.stitchgraph.http.request.Role;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
+import io.stitchgraph.protocol.placement.TierPlanner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -59,14 +60,29 @@ final class InitCommand implements Callable<Integer> {
     @Nullable
     Integer shardCount;
 
-    // It cuts the frames of a large cluster's checks, and is off until journal/two-tiers.md has measurements on real
-    // machines.
+    // Tiers cut the frames of a large cluster's checks to a third. They are off without these options, because their
+    // memory depends on the graph. journal/two-tiers.md has the measurements.
     @Option(
             names = "--label-servers",
             paramLabel = "N",
-            hidden = true,
-            description = "How many servers get the checks. Default: 0, which means all.")
-    int labelServerCount;
+            description =
+                    "How many servers get the checks; 0 means all. Default: chosen for --expected-nodes, or else 0.")
+    @Nullable
+    Integer labelServerCount;
+
+    @Option(
+            names = "--expected-nodes",
+            paramLabel = "N",
+            description =
+                    "The size to which the graph will grow. From 100 machines up, it selects two tiers if the labels fit.")
+    @Nullable
+    Long expectedNodeCount;
+
+    @Option(
+            names = "--memory-gib",
+            paramLabel = "N",
+            description = "Each server's memory, for --expected-nodes. Default: ${DEFAULT-VALUE}.")
+    int memoryGibibytes = 16;
 
     @Option(names = "--data-directory", paramLabel = "PATH", description = DATA_DIRECTORY_HELP)
     @Nullable
@@ -82,7 +98,7 @@ final class InitCommand implements Callable<Integer> {
         deployment.createCluster(
                 founders,
                 Objects.requireNonNullElse(shardCount, PlacementPlanner.countShardServers(founders)),
-                labelServerCount,
+                chooseLabelServerCount(founders),
                 dataRoot,
                 serviceNames.stream().map(Host::parseServiceName).toList());
 
@@ -114,6 +130,19 @@ final class InitCommand implements Callable<Integer> {
                 .collect(Collectors.joining(",", "server-{", "}"));
         return "  %s -> %s:DIR/: stitchgraph cluster start --directory DIR"
                 .formatted(directory.resolve(names), servers.getFirst().machine());
+    }
+
+    private int chooseLabelServerCount(List<ServerAddress> founders) {
+        if ((expectedNodeCount != null && expectedNodeCount < 0) || memoryGibibytes < 1) {
+            throw new IllegalArgumentException(
+                    "--expected-nodes must not be negative, and --memory-gib must be positive");
+        }
+        if (labelServerCount != null) {
+            return labelServerCount;
+        }
+        return expectedNodeCount == null
+                ? 0
+                : TierPlanner.chooseServerCount(founders, expectedNodeCount, (long) memoryGibibytes << 30);
     }
 
     private List<ServerAddress> listFounders() {

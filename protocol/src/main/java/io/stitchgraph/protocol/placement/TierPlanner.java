@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.placement;
 
+import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,14 @@ public final class TierPlanner {
     /** With three zones, each has a set. journal/two-tiers.md has the frames of other layouts. */
     public static final int SET_COUNT = 3;
 
+    /** This many servers of 4 cores serve 300,000 edges a second. */
+    private static final int MIN_DEFAULT_SERVER_COUNT = 36;
+
+    private static final int LABEL_BYTES_PER_NODE = 51;
+
+    /** With the heap and the server's own replicas, this leaves a fifth of the memory spare. */
+    private static final double LABEL_MEMORY_SHARE = 0.4;
+
     private static final Comparator<List<Integer>> BY_SIZE = Comparator.comparingInt(List::size);
 
     private final Placement placement;
@@ -36,6 +45,17 @@ public final class TierPlanner {
             sets.add(new ArrayList<>(
                     index < current.sets().size() ? current.sets().get(index) : List.of()));
         }
+    }
+
+    /** Returns the number of label servers for a graph, or 0 if they would be no small part of a large cluster. */
+    public static int chooseServerCount(List<ServerAddress> servers, long nodeCount, long memoryBytes) {
+        long machineCount =
+                servers.stream().map(ServerAddress::machine).distinct().count();
+        double setSize = Math.ceil((double) LABEL_BYTES_PER_NODE * nodeCount / (LABEL_MEMORY_SHARE * memoryBytes));
+        double count = Math.max(MIN_DEFAULT_SERVER_COUNT, SET_COUNT * setSize);
+        return machineCount >= ClusterSettings.DEFAULT_DEDICATED_THRESHOLD && 2 * count <= machineCount
+                ? (int) count
+                : 0;
     }
 
     /**

@@ -83,6 +83,18 @@ class TierPlannerTest {
         assertThat(placement.tier()).isEqualTo(LabelTier.NONE);
     }
 
+    @Test
+    void sizesTheTierForTheGraph() {
+        long memoryBytes = 16L << 30;
+        assertThat(TierPlanner.chooseServerCount(SERVERS, 1000, memoryBytes)).isEqualTo(36);
+        assertThat(TierPlanner.chooseServerCount(SERVERS, 2_000_000_000L, memoryBytes))
+                .isEqualTo(45);
+        assertThat(TierPlanner.chooseServerCount(SERVERS, 5_000_000_000L, memoryBytes))
+                .isZero();
+        assertThat(TierPlanner.chooseServerCount(SERVERS.subList(0, 99), 1000, memoryBytes))
+                .isZero();
+    }
+
     private static void assertCopiesAreEven(Placement placement) {
         List<List<Integer>> copies = placement.tier().copies();
         for (List<Integer> setIds : placement.tier().sets()) {
