@@ -30,15 +30,32 @@ Frames are thousands a second; those of one server count both directions. Times 
 | 200 with 36 label servers: two copies, spread over all | 598 | 336 | 22.8 | 47 | 17.7 / 23.4 | 15.1 / 20.4 |
 | Three sets of 12, and paced versions for the relays | 400 | 147 | 12.0 | 50 | 16.9 / 21.9 | 14.2 / 20.5 |
 | The root's replicas bypass the relays | 400 | | 12.0 | 52 | 16.8 / 21.8 | 9.0 / 12.6 |
-| With digests for the edge servers again, which is the final design | 401 | | 12.0 | 52 | 16.7 / 21.8 | 9.0 / 12.6 |
+| With digests for the edge servers again, as measured on real machines | 401 | | 12.0 | 52 | 16.7 / 21.8 | 9.0 / 12.6 |
 | The same with 45 label servers | 512 | | 14.9 | 58 | 17.0 / 22.1 | 9.1 / 12.7 |
+| 36 label servers behind the relays, which is the present design | 478 | 146 | 12.4 | 21 | 19.0 / 23.7 | 8.8 / 11.5 |
 
 - **The number of peers decides, not the number of servers.** My first layout spread two copies evenly, and had twice the lookup frames of 36 servers. A plain cluster of 36 is 12 triples, and a gateway asks one server of each.
   Sets restore that, at the price of a third copy. Two sets of 18 would save that memory; they were not measured.
 - **Pacing the relays' versions** was part of the same step. Frames that begin with a version fell from 86,000 to 57,000.
 - **Reads were 5 ms slower** because the root's leader was a member of a relay's group, and so confirmed the label servers' read versions through that relay.
 - **Versions without digests** for the edge servers cut what the root's leader sends from 46 to 39 MB/s. I took that back: a search's filter of bans follows the digests, and searches run on the edge servers.
-- A label server has fewer frames than a server of the plain 36, because it follows no busy log. The root's leader has a quarter more, for the relays, and 2.4 times those of a wide cluster. It is the first place to look if real machines disappoint.
+- A label server has fewer frames than a server of the plain 36, because it follows no busy log. The root's leader has a quarter more, for the relays, and 2.4 times those of a wide cluster. I saw that number and accepted it, which was wrong.
+
+## On real machines
+
+200 noisy machines with a small graph, two turns each. The label servers talked to the root directly.
+
+| | Write p50 / p99 | Read p50 / p99 |
+| --- | --- | --- |
+| 36 label servers | 78 / 325, 65 / 271 | 44 / 154, 37 / 213 |
+| No tiers | 48 / 230, 58 / 338 | 24 / 158, 30 / 296 |
+| 0.5.0 | 45 / 398, 43 / 269 | 18 / 169, 18 / 114 |
+
+**There was no gain,** although the frames fell to 320,000 a second. The root's leader was the bottleneck: it sent 11,000 packets and 32 MB a second, made only 90 to 120 versions a second, and took about 30 ms to confirm a read version.
+Its leadership also moved several times in 20 s, probably because its load made it look slow.
+
+So the label servers now use the relays like all others, and the pacing of the relays' versions is gone. Commit 3f692d51 is the last with the direct design. In the simulation the root's leader is back at the frames of a wide cluster,
+and sends 25 instead of 46 MB/s, for two more hops. This layout has not run on real machines.
 
 ## Decisions
 
@@ -48,16 +65,16 @@ So a replica grants what remains of its own contact.
 **Memory.** Mirrors count as spare memory, and are deleted when the replicas need it. Otherwise the tier could refuse writes or loads that the cluster has room for.
 
 **Searches** stay on the gateway that received them, and the client sends them to edge servers. Handing a search over after the commit would add its time to the write's, and on the real graph a search costs far more than its write.
-So a write with `nearestBan` gains nothing from the tiers, and waits a few milliseconds longer for its paced version while the label servers are busy.
+So a write with `nearestBan` gains nothing from the tiers.
 
 ## Tests
 
 The simulation passed 1,199 of 1,200 seeds, of which about 40% had tiers. Seed 791 has none: it destroys a root voter and cuts the power while six servers still have a root of three, which the fault injector takes for five.
-The history checker passed one run of eight kinds of fault on seven processes with three label servers. That machine was overloaded, so the run says nothing about times.
+The history checker passed one run of eight kinds of fault on seven processes with three label servers. That machine was overloaded, so the run says nothing about times. Both were before the return to the relays, after which 150 seeds passed.
 
 ## What is left
 
-1. **Measure it on 200 machines.** Nothing above is a latency on real machines. `cluster set-tiers` switches one loaded cluster between both layouts. The targets are 0.6 times the p99 of 0.5.0, and 1.1 times during an audit, an export or a listing of the giant.
+1. **Measure the present design on 200 machines,** and remove the tiers if it gains nothing either. `cluster set-tiers` switches one loaded cluster between both layouts. The targets are 0.6 times the p99 of 0.5.0, and 1.1 times during an audit, an export or a listing of the giant.
 2. **Measure the memory on the real graph.** With 45 label servers it is calculated as 7.3 GB of labels on each, replicas included. With 36 it is 9 GB, where a server of 16 GiB may delete a mirror.
    The time to build mirrors of that size, and what that costs the checks, are unmeasured too.
 3. **Turn it on by default** if step 1 gains: `InitCommand.chooseLabelServerCount` returns 0 without `--expected-nodes`. The count does not grow with the graph by itself.
@@ -66,4 +83,5 @@ The history checker passed one run of eight kinds of fault on seven processes wi
 6. **A new label server gets checks at once,** while it still builds its mirrors. A count that changes much also moves many mirrors at once. Their lookups fall back to the other sets and the replicas meanwhile.
 7. **A label server whose mirrors lack memory stays in the tier.** Only `mirrors_not_ready` and `status` show it; no alert does.
 8. **A shard without a majority** refuses the checks of its keys within 2 s, as without tiers. Design A would have served them until the outboxes were full.
-9. The history checker's `--label-servers` is not in the CI, and has not run all of its faults.
+9. **Slow label servers stayed in the tier** during that run. A replacement needs 60 s of being avoided, and there is at most one a minute, which is too slow for machines whose speed changes within seconds.
+10. The history checker's `--label-servers` is not in the CI, and has not run all of its faults.

@@ -60,8 +60,8 @@ final class InitCommand implements Callable<Integer> {
     @Nullable
     Integer shardCount;
 
-    // Tiers cut the frames of a large cluster's checks to a third. They are off without these options, because their
-    // memory depends on the graph. journal/two-tiers.md has the measurements.
+    // Tiers cut the frames of a large cluster's checks by half or more. They are off without these options, because
+    // they have not yet lowered the latency on real machines. journal/two-tiers.md has the measurements.
     @Option(
             names = "--label-servers",
             paramLabel = "N",

@@ -73,7 +73,6 @@ public final class ClusterView implements Cloneable {
     private List<Integer> mirroredShardIds = List.of();
     private Set<Integer> labelServerIds = Set.of();
     private boolean isLabelServer;
-    private boolean bypassesRelays;
     private int[] nearestLabelCopies = new int[0];
     private RecoveryEpochs recoveryEpochs = RecoveryEpochs.INITIAL;
     private @Nullable String divergence;
@@ -308,7 +307,6 @@ public final class ClusterView implements Cloneable {
                 .boxed()
                 .toList();
         labelServerIds = Set.copyOf(placement.tier().listServerIds());
-        bypassesRelays = placement.bypassesRelays(serverId);
         isLabelServer = labelServerIds.contains(serverId);
         mirroredShardIds = IntStream.range(0, placement.shards().size())
                 .filter(shardId ->
@@ -401,11 +399,6 @@ public final class ClusterView implements Cloneable {
                 : getHosts(shardId);
     }
 
-    /** Returns true if the cluster has label servers, and otherId is none of them. */
-    public boolean isEdgeServer(int otherId) {
-        return !labelServerIds.isEmpty() && !labelServerIds.contains(otherId);
-    }
-
     public boolean isLabelServer() {
         return isLabelServer;
     }
@@ -430,9 +423,8 @@ public final class ClusterView implements Cloneable {
         return placement.servers().size() >= BUSY_ROOT_SERVER_COUNT;
     }
 
-    /** Returns false also on a server that {@link Placement#bypassesRelays}. */
     public boolean hasRelays() {
-        return !bypassesRelays && relayTopology.getGroupCount() > 0;
+        return relayTopology.getGroupCount() > 0;
     }
 
     /** Returns the servers that are relays unless they are avoided. */

@@ -72,10 +72,7 @@ public final class Publisher {
                 shardUpdates.add(update);
             }
         }
-        // The checks do not pass edge servers, so the root's leader spends few frames on them.
-        boolean isForEdgeTier = versionUpdate.rootLeaderId() == context.serverId()
-                && context.view().isEdgeServer(serverId);
-        context.messenger().send(serverId, versionUpdate.withShardUpdates(shardUpdates), isForEdgeTier);
+        context.send(serverId, versionUpdate.withShardUpdates(shardUpdates));
     }
 
     /** Sends heartbeat to each server that talks to the root directly and is not subscribed, so that it subscribes. */

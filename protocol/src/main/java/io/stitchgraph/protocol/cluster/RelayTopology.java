@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Which server relays for which. A large cluster is cut into about sqrt(servers) groups of consecutive ids, and the
  * first server of a group that is not avoided is its relay. In a cluster with dedicated servers, each group starts with
  * one of those, and the members of an avoided one spread over the others. A relay always has a lower id than its
- * members. With two tiers, the label servers and the root's replicas are in no group. The root's leader and each member compute the same result from the placement and the avoided servers.
+ * members. The root's leader and each member compute the same result from the placement and the avoided servers.
  */
 final class RelayTopology {
     private static final int CANDIDATE_COUNT = 3;
@@ -34,7 +34,7 @@ final class RelayTopology {
         List<Integer> serverIds =
                 placement.servers().stream().map(ServerAddress::id).toList();
         hasDedicatedRelays = settings.hasDedicatedServers(placement.servers());
-        groups = serverIds.size() < settings.relayThreshold() ? List.of() : splitIntoGroups(serverIds, placement);
+        groups = serverIds.size() < settings.relayThreshold() ? List.of() : splitIntoGroups(serverIds);
         for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
             List<Integer> group = groups.get(groupIndex);
             for (int memberIndex = 0; memberIndex < group.size(); memberIndex++) {
@@ -98,15 +98,10 @@ final class RelayTopology {
     }
 
     /** Returns the ids of each group in increasing order. */
-    private List<List<Integer>> splitIntoGroups(List<Integer> serverIds, Placement placement) {
-        int dedicatedCount = hasDedicatedRelays ? PlacementPlanner.computeRelayCount(serverIds.size()) : 0;
-        List<Integer> otherIds = serverIds.stream()
-                .skip(dedicatedCount)
-                .filter(id -> !placement.bypassesRelays(id))
-                .toList();
-        int groupCount = hasDedicatedRelays || otherIds.isEmpty()
-                ? dedicatedCount
-                : PlacementPlanner.computeRelayCount(otherIds.size());
+    private List<List<Integer>> splitIntoGroups(List<Integer> serverIds) {
+        int groupCount = PlacementPlanner.computeRelayCount(serverIds.size());
+        int dedicatedCount = hasDedicatedRelays ? groupCount : 0;
+        List<Integer> otherIds = serverIds.subList(dedicatedCount, serverIds.size());
         return IntStream.range(0, groupCount)
                 .mapToObj(index -> Stream.concat(
                                 dedicatedCount == 0 ? Stream.empty() : Stream.of(serverIds.get(index)),

@@ -237,7 +237,7 @@ public final class RootLink {
     /** A former relay goes on sending version updates until the subscription lapses, so the change leaves no gap. */
     private void updateCandidates() {
         RelayTopology topology = context.view().getRelayTopology();
-        uplink.setRelayCount(context.view().hasRelays() ? topology.getGroupCount() : 0);
+        uplink.setRelayCount(topology.getGroupCount());
         backupRelayId = topology.findBackupRelay(context.serverId());
         List<Integer> candidateIds = topology.getCandidates(context.serverId());
         if (!candidateIds.equals(relayIds)) {

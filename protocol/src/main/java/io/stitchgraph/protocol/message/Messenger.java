@@ -138,11 +138,6 @@ public final class Messenger {
     }
 
     public void send(int destinationId, Message message) {
-        send(destinationId, message, message.canWait());
-    }
-
-    /** canWait takes the place of {@link Message#canWait}. */
-    public void send(int destinationId, Message message, boolean canWait) {
         loop.requireOwnership();
         if (network == null) {
             handler.handleMessage(destinationId, message);
@@ -158,7 +153,7 @@ public final class Messenger {
         Outbox outbox = openOutbox(destinationId);
         MessageCodec.encode(message, outbox.frame);
         messageCount++;
-        outbox.isUrgent |= !canWait || outbox.frame.getLength() >= MAX_HELD_BYTES;
+        outbox.isUrgent |= !message.canWait() || outbox.frame.getLength() >= MAX_HELD_BYTES;
         if (outbox.frame.getLength() >= FLUSH_BYTES) {
             flushOutbox(outbox, loop.getNanoTime());
         } else {

@@ -76,12 +76,6 @@ public record Placement(
         return servers.stream().map(ServerAddress::id).collect(Collectors.toSet());
     }
 
-    /** Returns true if the cluster has label servers, and serverId is one or has a root replica. Every check waits for those. */
-    public boolean bypassesRelays(int serverId) {
-        return tier.containsServer(serverId)
-                || (!tier.listServerIds().isEmpty() && root.hosts().contains(serverId));
-    }
-
     /** Returns true if every replica of earlier is in this placement too. */
     public boolean keepsHostsOf(Placement earlier) {
         return shards.size() == earlier.shards.size()
