@@ -18,8 +18,32 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `FullDiskIT.reportsDiskWithoutInodesAsFull` | **Restored** by `DiskReserveTest`, whose call fails as on an exceeded quota. It detects the planted defect in which a waiting call does not count as a full disk. |
 | Tests that assumed that versions count from 1 | They count from the cluster's [first version](version-gaps.md#a-new-cluster-begins-with-a-gap). The oracle expects no cause for that one gap. `MigrationTest` founds its foreign cluster alike, so that both have the same numbers, as in 0.3.0. |
 | Two expected failures that passed after that change | `skipsVersionsOfLostHistoryAfterClockHasGoneBack` moves both clocks an hour ahead, because a clock behind the first version is now detected. `servesNothingFromAbandonedDirectoryWithSameTerms` runs eight seeds. Both fail again. |
-| `BanChecker` | A ban of one key is dated by its acknowledgement only if the request had no further, blocked keys. Their shards log an empty attempt, which can give the request a later version. Seed 4402351 showed the false report. The independent checks below preceded this row and the next. |
+| `BanChecker` | A ban of one key is dated by its acknowledgement only if the request had no further, blocked keys. Their shards log an empty attempt, which can give the request a later version. Seed 4402351 showed the false report. The first check below covers this row and the next. |
 | `RelayTrafficTest` | Sets the relay threshold to 25, so that its 36 servers still have relays |
+
+### The check of the changes after f3c95847
+
+A model that wrote none of these changes read them. Its own restorations have had no second reader.
+
+| Test | Verdict |
+| --- | --- |
+| `BanChecker` | As strict for the promise. Only a request of one key has an exact version, and a blocked key is a further key. |
+| `FeedChecker` | **Was looser than necessary, tightened.** It ignored every component id up to the oldest version, and now ignores only those that no answer has named. `HistoryCheckerTest` plants five defects in a feed. |
+| `FinalAudit`, `OperationWorkload`, `IncrementAudit` and the checker, with retention | As strict for the retained versions. A 410 is accepted only below a requested oldest version, and is required there after the retention. 60% of the seeds still read every version. |
+| `BlockTest`, `OperationWorkload` | Stricter. A block during an upload may no longer fail a load. |
+| `CallWindowTest` | As strict: an exact count for the new growth by half, and two new cases |
+| `AdmissionTest` | Exact for the new divisor of small limits. **Restored** a case for the divisor 8. |
+| `RelayTrafficTest` | As strict: the same cluster, relays and limits |
+| The simulation's relay threshold | **Was looser, restored** to 25. With 35, most clusters of 30 to 34 servers had no relays. A further 1% of the seeds are large and have none. |
+| The simulation's timeouts of shared hosts | **Fewer seeds, not restored,** because the product now has them only from 25 servers up. Seeds 82, 478 and 524 of the first 600 reach them, so `SimulationTest` has one. |
+| `RestoredDisksTest`, seed 9202598 | **No longer reaches a refusal,** because the seed's events have changed. A scripted case has its bug. It is renamed, and now requires that the restore takes place. |
+| The same seed's failure with a 410 | `IncrementAudit` had drawn a deleted version. The advice of a salvage that was added for it had no test, and is missing if the restored root predates the retention. That is a new expected failure. |
+| `DamageTest`, the new expected failure | A new case with a known issue. No passing test became an expected failure. |
+| `ConsoleBrowserTest` since 6f673c74 | **Restored:** the step across skipped versions, its URL, the previous page, and the order of a ban and an unban. The notice of a partial drawing went with its feature. |
+| New tests | A scan found none without a check, apart from a benchmark. Two cases of `RetentionTest` now require that the files which they damage exist. `SimulationTest` now requires that its seeds reach expiries, retentions, the feed and increments. |
+
+Random seeds now also start retentions while earlier removals run (24 of seeds 1 to 300), and let `historyDays` start them (28). All 300 pass.
+`historyDays` is never set beside removals, because the oracle needs an export of the version before each removal.
 
 ### The independent check
 

@@ -10,4 +10,4 @@
   that lets the root drop deltas.
 - **Cost.** One more byte in `HistoryProgress`. A leader whose own history is short or still loading can wait for one more report, or 500 ms.
 - **Tests.** In `RestoredDisksTest`: `suspendsShardWhoseOnlyCompleteHistoryIsOnDivergedReplica`, and for the seed
-  `namesCauseOfRefusalAfterRestoreFromDifferentMoments`.
+  `servesOrNamesCauseOfRefusalAfterRestoreFromDifferentMoments`.

@@ -3,6 +3,7 @@ package io.stitchgraph.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BanNote;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphPath;
@@ -81,9 +82,31 @@ class ConsoleBrowserTest {
     }
 
     @Test
+    void stepsAcrossSkippedVersions() throws Exception {
+        RawClient client = server.connect();
+        client.post("/v1/edges", "{'edges':[{'source':'account:1','target':'card:9'}]}");
+        client.post("/v1/edges", "{'edges':[{'source':'account:1','target':'device:4'}]}");
+        server.service.gapStart = server.service.version;
+        server.service.gapEnd = 1L << 45;
+        server.service.version = server.service.gapEnd;
+        client.post("/v1/edges", "{'edges':[{'source':'other:1','target':'other:2'}]}");
+        openPage("?node=card:9");
+        browser.waitForTexts(".node", "card:9", "account:1", "device:4");
+
+        browser.click("#earlier");
+
+        browser.waitForTexts(".node", "card:9", "account:1");
+        assertThat(browser.driver.getCurrentUrl()).endsWith("?node=card%3A9&version=1");
+    }
+
+    @Test
     void keepsTheSelectionThePageAndTheFilterAcrossABanAndAReload() throws Exception {
         server.addStar("card:9", 120);
         openPage("?node=card:9");
+        browser.click("#next-page");
+        browser.waitForTexts("#member-range", "51–100 of 121");
+        browser.click("#previous-page");
+        browser.waitForTexts("#member-range", "1–50 of 121");
         browser.click("#next-page");
         browser.waitForTexts("#member-range", "51–100 of 121");
         String key = browser.readTexts("#members .key").getFirst();
@@ -101,6 +124,7 @@ class ConsoleBrowserTest {
         browser.click("dialog .primary");
         browser.waitForTexts("#verdict", "No ban in the component");
         assertThat(server.service.banChanges).allMatch(change -> new String(change.node(), UTF_8).equals(key));
+        assertThat(server.service.banChanges).extracting(BanChange::banned).containsExactly(true, false);
         browser.click("#action-result button");
         browser.waitForTexts("#action-result");
     }

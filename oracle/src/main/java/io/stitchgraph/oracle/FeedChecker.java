@@ -5,12 +5,15 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Compares what a consumer of the change feed has received with a replay of the history. */
 final class FeedChecker {
+    private static final String UNREAD_ID = "<unread>";
+
     private final StoredHistory history;
     private final ReferenceGraph graph;
     private final Findings findings;
@@ -28,11 +31,17 @@ final class FeedChecker {
         }
     }
 
-    /** Retention has deleted the versions before oldestVersion, so no answer may have named their components. */
-    private static FeedEvent omitUnreadIds(FeedEvent event, long oldestVersion) {
-        return event instanceof FeedEvent.Flagged flagged && event.version() <= oldestVersion
-                ? new FeedEvent.Flagged(event.version(), "", flagged.previousSize(), "")
-                : event;
+    /**
+     * Returns the expected events that event can match, the exact one first. Retention has deleted the versions before
+     * oldestVersion, so their components can have ids that no answer has named.
+     */
+    private static Stream<FeedEvent> listMatches(FeedEvent event, long oldestVersion) {
+        if (!(event instanceof FeedEvent.Flagged flagged) || event.version() > oldestVersion) {
+            return Stream.of(event);
+        }
+        return Stream.of(flagged.previousComponentId(), UNREAD_ID)
+                .flatMap(previousId -> Stream.of(flagged.componentId(), UNREAD_ID)
+                        .map(id -> new FeedEvent.Flagged(event.version(), previousId, flagged.previousSize(), id)));
     }
 
     void checkFeed(
@@ -51,11 +60,14 @@ final class FeedChecker {
                                 .distinct(),
                         replayHistory().filter(FeedEvent.Flagged.class::isInstance))
                 .filter(event -> event.version() > afterVersion)
-                .collect(Collectors.groupingBy(
-                        event -> omitUnreadIds(event, oldestVersion), LinkedHashMap::new, Collectors.counting()));
+                .collect(Collectors.groupingBy(event -> event, LinkedHashMap::new, Collectors.counting()));
         for (FeedEvent event : events) {
             findings.addCount("events of the feed", 1);
-            if (missingCounts.merge(omitUnreadIds(event, oldestVersion), -1L, Long::sum) < 0) {
+            FeedEvent match = listMatches(event, oldestVersion)
+                    .filter(expected -> missingCounts.getOrDefault(expected, 0L) > 0)
+                    .findFirst()
+                    .orElse(event);
+            if (missingCounts.merge(match, -1L, Long::sum) < 0) {
                 findings.addViolation(
                         Rule.EXACTNESS, "the feed has the repeated or unexpected event " + event, evidence);
             }
@@ -84,9 +96,9 @@ final class FeedChecker {
             if (!loadVersions.contains(flag.version())) {
                 events.add(new FeedEvent.Flagged(
                         flag.version(),
-                        String.valueOf(flag.part().period().observedId),
+                        Objects.toString(flag.part().period().observedId, UNREAD_ID),
                         flag.part().size(),
-                        String.valueOf(flag.period().observedId)));
+                        Objects.toString(flag.period().observedId, UNREAD_ID)));
             }
         }
         return events.stream();

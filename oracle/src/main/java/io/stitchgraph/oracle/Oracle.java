@@ -109,13 +109,8 @@ public final class Oracle {
 
     /**
      * Takes all pages that one consumer has read after afterVersion. It must follow every load, and answers that name the id
-     * of every component.
+     * of every component from oldestVersion on, which is 0 without a retention.
      */
-    public void checkFeed(long afterVersion, long resolvedVersion, List<FeedEvent> events, Object evidence) {
-        checkFeed(afterVersion, resolvedVersion, 0, events, evidence);
-    }
-
-    /** Like the other overload, after a retention with oldestVersion. */
     public void checkFeed(
             long afterVersion, long resolvedVersion, long oldestVersion, List<FeedEvent> events, Object evidence) {
         feedChecker.checkFeed(afterVersion, resolvedVersion, oldestVersion, events, evidence);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -45,6 +46,7 @@ final class RemovalWorkload {
     private final Map<String, Long> counters = new TreeMap<>();
     private long minLoadVersion;
     private int pendingUnblockCount;
+    private boolean isEnabled;
     private boolean isStopped;
     private boolean hasShortPeriods;
 
@@ -65,6 +67,7 @@ final class RemovalWorkload {
     }
 
     void startRemovals() {
+        isEnabled = true;
         if (drawChance(random, 0.6)) {
             var periodDays = OptionalDouble.of(drawLogUniform(random, 200, 3_000)
                     / (double) Duration.ofDays(1).toMillis());
@@ -104,11 +107,28 @@ final class RemovalWorkload {
         isStopped = true;
     }
 
-    /** Undoes no further load before oldestVersion. Returns whether every removal so far has ended. */
+    /**
+     * Undoes no further load before oldestVersion. Returns whether every removal so far is accepted, and has ended unless
+     * its version must be above oldestVersion.
+     */
     BooleanSupplier prepareRetention(long oldestVersion) {
         minLoadVersion = Math.max(minLoadVersion, oldestVersion);
         List<Remover> earlierRemovers = List.copyOf(removers);
-        return () -> earlierRemovers.stream().allMatch(Remover::isEnded);
+        return () -> earlierRemovers.stream()
+                .allMatch(remover ->
+                        remover.isEnded() || (remover.isAccepted() && remover.getPriorVersion() >= oldestVersion));
+    }
+
+    /** Returns the highest oldestVersion for which a retention waits for no removal, or empty if none is running. */
+    OptionalLong findVersionBeforeRunningRemovals() {
+        return removers.stream()
+                .filter(remover -> !remover.isEnded())
+                .mapToLong(Remover::getPriorVersion)
+                .min();
+    }
+
+    boolean isEnabled() {
+        return isEnabled;
     }
 
     boolean hasStarted() {

@@ -122,6 +122,11 @@ final class Remover {
         return request;
     }
 
+    /** Returns a version below the removal's own. */
+    long getPriorVersion() {
+        return client.getVersions().getObservedVersion(startNanos);
+    }
+
     boolean isAccepted() {
         return record != null;
     }

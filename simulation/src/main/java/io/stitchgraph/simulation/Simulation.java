@@ -77,7 +77,7 @@ final class Simulation {
         retentionRandom = new SplittableRandom(~seed).split().split().split();
         hasOperations = hasExtensions && Draws.drawChance(operationRandom, OPERATIONS_PROBABILITY);
         random = new SplittableRandom(seed);
-        config = SimulationConfig.drawConfig(random.split(), possibleFaults);
+        config = SimulationConfig.drawConfig(random.split(), possibleFaults, hasExtensions);
         tierRandom = new SplittableRandom(-seed).split();
         hasTiers = hasExtensions && Draws.drawChance(tierRandom, TIERS_PROBABILITY);
         int serverCount = config.settings().foundingServers().size();
@@ -177,7 +177,7 @@ final class Simulation {
         workload.stopCalls();
         operations.finishOperations();
         removals.finishRemovals();
-        long retentionCount = retentions.finishRetentions();
+        Map<String, Long> retentionCounters = retentions.finishRetentions();
         cluster.waitUntil(
                 () -> "these files are deleted: " + LeftoverFiles.listPaths(cluster),
                 RECOVERY_TIMEOUT,
@@ -195,7 +195,7 @@ final class Simulation {
         counters.putAll(removals.getCounters());
         counters.put("final_mirrors", mirrorCount);
         counters.put("feed_events", feedEventCount);
-        counters.put("retentions_done", retentionCount);
+        counters.putAll(retentionCounters);
         if (hasExtensions) {
             counters.put(
                     "increment_removals",

@@ -31,8 +31,11 @@ record SimulationConfig(
         boolean hasBulkWrites,
         boolean hasLargeHeap) {
 
-    static SimulationConfig drawConfig(SplittableRandom random, Set<Fault> possibleFaults) {
-        boolean isLarge = drawChance(random, 0.02);
+    /** @param hasExtensions whether a further 1% of the seeds have a large cluster, with the default relayThreshold */
+    static SimulationConfig drawConfig(SplittableRandom random, Set<Fault> possibleFaults, boolean hasExtensions) {
+        double sizeDraw = random.nextDouble();
+        boolean isLargeWithoutRelays = hasExtensions && sizeDraw >= 0.02 && sizeDraw < 0.03;
+        boolean isLarge = sizeDraw < 0.02 || isLargeWithoutRelays;
         int serverCount = isLarge
                 ? random.nextInt(30, 41)
                 : drawChance(random, 0.1) ? random.nextInt(1, 3) : drawLogUniform(random, 3, 9);
@@ -46,8 +49,10 @@ record SimulationConfig(
                 drawLogUniform(random, 8, 256),
                 drawLogUniform(random, 4, 16),
                 drawLogUniform(random, 2 << 10, 64 << 10),
-                drawChance(random, 0.3) ? random.nextInt(3, 7) : 35,
-                isLarge ? 35 : 0);
+                isLargeWithoutRelays
+                        ? ClusterSettings.DEFAULT_RELAY_THRESHOLD
+                        : drawChance(random, 0.3) ? random.nextInt(3, 7) : 25,
+                isLarge && !isLargeWithoutRelays ? 35 : 0);
         double faultProbability = drawChance(random, 0.03) ? 0 : random.nextDouble(0.1, 0.8);
         return new SimulationConfig(
                 settings,

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** Checks, as answers arrive, that their versions are as new as promised. All times are true times. */
 final class VersionTracker {
@@ -23,10 +24,17 @@ final class VersionTracker {
     private final NavigableMap<Long, Long> expiredVersions = new TreeMap<>();
 
     private long requestedOldestVersion;
+    private LongSupplier scheduledOldestVersion = () -> 0;
 
     /** Returns the highest oldest version that any retention may have set. */
     long getRequestedOldestVersion() {
+        recordRetentionRequest(scheduledOldestVersion.getAsLong());
         return requestedOldestVersion;
+    }
+
+    /** Also counts the retentions that the root starts itself, whose highest oldest version oldestVersion supplies. */
+    void followOldestVersion(LongSupplier oldestVersion) {
+        scheduledOldestVersion = oldestVersion;
     }
 
     void recordRetentionRequest(long oldestVersion) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stitchgraph.oracle.BanWrite;
 import io.stitchgraph.oracle.BulkLoad;
 import io.stitchgraph.oracle.Edge;
+import io.stitchgraph.oracle.FeedEvent;
 import io.stitchgraph.oracle.GraphTotals;
 import io.stitchgraph.oracle.ListingKind;
 import io.stitchgraph.oracle.Outcome;
@@ -27,6 +28,8 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test adds one defect to a correct history, and expects the oracle to name it. */
 class HistoryCheckerTest {
@@ -54,6 +57,28 @@ class HistoryCheckerTest {
         checkHistory();
         edges.add(new StoredEdge(createEdge("p", "q"), 5));
         assertThatCode(this::checkHistory).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 4})
+    void reportsWrongEventsOfFeedAlsoBeforeOldestVersion(long oldestVersion) {
+        var ban = new FeedEvent.Ban(2, "x", true);
+        var flag = new FeedEvent.Flagged(3, "large", 3, "large");
+        List<FeedEvent> events = new ArrayList<>(List.of(ban, flag));
+        addNodeAnswer(3, "a", "large", 5, 1);
+        history.answers().add(new History.FeedAnswer("feed", 0, 3, oldestVersion, events));
+        checkHistory();
+
+        events.set(1, new FeedEvent.Flagged(3, "small", 3, "large"));
+        assertViolation("repeated or unexpected event");
+        events.set(1, new FeedEvent.Flagged(3, "large", 3, "small"));
+        assertViolation("repeated or unexpected event");
+        events.set(1, ban);
+        assertViolation("repeated or unexpected event");
+        events.removeLast();
+        assertViolation("the feed lacks");
+        events.addFirst(flag);
+        assertViolation(" after ");
     }
 
     @Test

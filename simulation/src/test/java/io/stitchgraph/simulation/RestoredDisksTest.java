@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
@@ -27,9 +28,11 @@ class RestoredDisksTest {
     private static final String ROOT_LOSS = "the root group lacks versions that another server has seen";
     private static final Duration AUDIT_DURATION = Duration.ofSeconds(15);
 
+    /** The seed's events change with the protocol. The next test scripts the refusal that it once found. */
     @Test
-    void namesCauseOfRefusalAfterRestoreFromDifferentMoments() {
-        Simulation.runSeed(9202598);
+    void servesOrNamesCauseOfRefusalAfterRestoreFromDifferentMoments() {
+        assertThat(Simulation.runSeed(9202598).counters().keySet())
+                .containsAnyOf("uneven_restores_served", "uneven_restores_refused");
     }
 
     /** The two older disks elect a leader. Only the third has the deltas that the root has dropped, and it serves none. */
@@ -134,6 +137,28 @@ class RestoredDisksTest {
     }
 
     /** The witness logs entries during the audit, after which the terms no longer show that one is due. */
+    @Test
+    void salvagesCopiedEdgesAfterRetentionThatRestoredRootLacks() {
+        ScriptedCluster script = restoreRootFromBeforeRetention();
+
+        for (int shardId = 0; shardId < 6; shardId++) {
+            assertThat(SalvageTest.readSalvage(script, 0, shardId, new ReadMode.Pinned(0))
+                            .sources())
+                    .contains(script.findKey("kept", shardId));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the root does not learn the oldest version of a shard")
+    void advisesSalvageAfterRetentionThatRestoredRootLacks() {
+        ScriptedCluster script = restoreRootFromBeforeRetention();
+
+        assertThat(script.client.waitForCall(script.sendEdge(0, "a", "b")).describeFailure())
+                .contains("content=salvage");
+    }
+
     @Test
     void repeatsFailedAuditUnderNextLeaderAfterWitnessRecords() {
         var script = new ScriptedCluster(1, 6, 6);
@@ -331,6 +356,21 @@ class RestoredDisksTest {
                 .filteredOn(read -> !read.isSuccessful())
                 .isNotEmpty()
                 .allSatisfy(read -> assertThat(read.describeFailure()).contains("older copies"));
+    }
+
+    /** The other servers have deleted every version that the restored root has. */
+    private static ScriptedCluster restoreRootFromBeforeRetention() {
+        var script = new ScriptedCluster(1, 6, 6);
+        writeToEveryShard(script, "kept");
+        var snapshots = new TreeMap<>(copyDisks(script, script.getReplicaIds(ROOT)));
+        long lostVersion = writeToEveryShard(script, "lost");
+        var retainer = new Retainer(
+                script.cluster, script.client, new SplittableRandom(1), "retention", lostVersion, () -> true);
+        script.cluster.waitUntil("the retention is done", Duration.ofMinutes(2), retainer::isDone);
+        copyDisks(script, script.cluster.getServerIds()).forEach(snapshots::putIfAbsent);
+        restoreDisks(script, snapshots);
+        script.runFor(Duration.ofSeconds(30));
+        return script;
     }
 
     /** Copies the disks of oldIds before change, and the others after it. */

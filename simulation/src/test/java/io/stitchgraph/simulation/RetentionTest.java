@@ -86,7 +86,9 @@ class RetentionTest {
         script.getServer(2).pause();
         script.runFor(Duration.ofSeconds(10));
         var disk = new DiskEditor(script.getServer(2).getDisk());
-        for (String path : disk.listPaths("history/.*/deltas")) {
+        List<String> paths = disk.listPaths("history/.*/deltas");
+        assertThat(paths).isNotEmpty();
+        for (String path : paths) {
             disk.writeFile(path, new byte[disk.readFile(path).length]);
         }
         script.getServer(2).resume();
@@ -245,7 +247,9 @@ class RetentionTest {
         removals.writeEdges(createStar("later:", 20));
         script.getServer(1).losePower();
         var editor = new DiskEditor(script.getServer(1).getDisk());
-        editor.listPaths("history/.*/" + name).forEach(editor::deleteFile);
+        List<String> paths = editor.listPaths("history/.*/" + name);
+        assertThat(paths).isNotEmpty();
+        paths.forEach(editor::deleteFile);
         script.recoverAndAudit();
     }
 

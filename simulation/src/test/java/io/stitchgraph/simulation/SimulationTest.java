@@ -49,6 +49,8 @@ class SimulationTest {
                 .contains("loads_done", "loads_failed", "load_retries", "audits_done")
                 .contains("removals_of_edges", "removals_of_nodes", "removals_of_versions", "removals_of_load")
                 .contains("removals_failed", "removal_retries", "dry_runs_done", "unblocks_done")
+                .contains("removals_of_lastseenbefore", "increment_removals", "feed_events")
+                .contains("retentions_done", "retentions_beside_removals", "retentions_by_history_days")
                 .contains(
                         "stops_in_full_merge",
                         "stops_in_migration",

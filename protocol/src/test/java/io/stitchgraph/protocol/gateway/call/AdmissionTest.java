@@ -35,6 +35,15 @@ class AdmissionTest {
     }
 
     @Test
+    void chargesAnEighthForEdgesWithoutPairsUnderALargeLimit() {
+        Request<Long> write = startWrite(1000, Admission.REQUEST_COST, 65_536, 1000);
+
+        write.releaseItems(1000, 200);
+
+        assertThat(admission.getCostInFlight()).isEqualTo(Admission.REQUEST_COST + 200 + 800 / 8);
+    }
+
+    @Test
     void estimatesFewPairsOnlyUntilTheFirstWriteWithMany() {
         assertThat(admission.estimateEdgeCost(1000, COST_LIMIT)).isEqualTo(1000);
         for (int index = 0; index < 20; index++) {
@@ -77,12 +86,16 @@ class AdmissionTest {
     }
 
     private Request<Long> startWrite(int edgeCount, long minCost, long timeoutMillis) {
+        return startWrite(edgeCount, minCost, COST_LIMIT, timeoutMillis);
+    }
+
+    private Request<Long> startWrite(int edgeCount, long minCost, long costLimit, long timeoutMillis) {
         var write = new Request<Long>(Callback.create(_ -> {}, (code, _) -> errors.add(code))) {
             @Override
             public void start() {}
         };
         server.runTask(() ->
-                admission.startRequest(write, Admission.REQUEST_COST + edgeCount, minCost, COST_LIMIT, timeoutMillis));
+                admission.startRequest(write, Admission.REQUEST_COST + edgeCount, minCost, costLimit, timeoutMillis));
         return write;
     }
 }
