@@ -96,3 +96,8 @@ With `nearestBan` on every payment, 97% of the searches in the giant failed, and
 
 **Question, written before the run.** With the probes fixed, does the real graph load on 200 servers with reverse entries, and where does a check's time go on it, with and without a tier of label servers? Do the mirrors fit?
 The load's phases and the tail of 200 machines show at no smaller size.
+
+## Polling and pacing
+
+**Question, written before the run.** On the second set of machines, 200 servers had a slower median than 0.5.0, and their hosts withheld more time. Do polling or pacing cause that? One machine has no packet cost. The smallest cluster
+with dedicated relays and sparse links has about 120 servers, with 14 clients at the same rate for each server.
