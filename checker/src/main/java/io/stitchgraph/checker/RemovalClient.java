@@ -123,6 +123,10 @@ final class RemovalClient {
         if (kind == Kind.BLOCK || kind == Kind.UNBLOCK) {
             writeEdges(random, List.of(new Edge(generator.chooseKey(random), readKeys.getFirst(), "link")));
         }
+        // A concurrent ban of one of its nodes fails a block, and the run would then test none.
+        if (kind == Kind.BLOCK && status.path("state").asText().equals("failed")) {
+            runOperation(random, kind);
+        }
     }
 
     /** Every removal must have a known end, because the history's graph depends on it. Returns that status. */
