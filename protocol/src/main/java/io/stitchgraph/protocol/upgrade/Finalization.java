@@ -40,6 +40,7 @@ final class Finalization {
     private final Runnable onEnd;
     private final CoalescingTask pollTask;
     private final Map<Integer, ClusterVersionRange> rangesByServer = new HashMap<>();
+    private boolean hasRaisedRanges;
 
     Finalization(
             ServerContext context,
@@ -84,6 +85,7 @@ final class Finalization {
                     ErrorCode.INVALID_ARGUMENT,
                     "servers %s do not support cluster version %d; upgrade them first".formatted(olderIds, version));
         } else if (!unraisedIds.isEmpty()) {
+            hasRaisedRanges = true;
             sendRequests(unraisedIds, version);
         } else if (context.view().getClusterVersion() < version) {
             rootLink.sendCommand(new RootCommand.RaiseClusterVersion(version));
@@ -109,7 +111,16 @@ final class Finalization {
 
     private void failRequest(ErrorCode code, String reason) {
         onEnd.run();
-        callback.handleFailure(code, "the upgrade is not finalized: " + reason);
+        int clusterVersion = context.view().getClusterVersion();
+        // An earlier request may have raised the ranges.
+        boolean isPartial = hasRaisedRanges
+                || (clusterVersion > 0
+                        && rangesByServer.values().stream().anyMatch(range -> range.min() > clusterVersion));
+        callback.handleFailure(
+                code,
+                isPartial
+                        ? "the upgrade is partly finalized, and can no longer be rolled back: " + reason
+                        : "the upgrade is not finalized: " + reason);
     }
 
     private List<Integer> listServers(Set<Integer> serverIds, Predicate<ClusterVersionRange> condition) {
