@@ -97,7 +97,54 @@ With `nearestBan` on every payment, 97% of the searches in the giant failed, and
 **Question, written before the run.** With the probes fixed, does the real graph load on 200 servers with reverse entries, and where does a check's time go on it, with and without a tier of label servers? Do the mirrors fit?
 The load's phases and the tail of 200 machines show at no smaller size.
 
+**The load did not finish, so the real graph and its mirrors are still unmeasured.** This was a second set of machines, as noisy as the first, with commit 1a78846e.
+
+| Phase | Time | The median server's cores: computing, sending, waiting for the disk, withheld, idle |
+| --- | --- | --- |
+| Upload | 399 s, which is 38 million edges/s | 1.2, 0.6, 0.06, 0.3, 1.8 |
+| Labeling, attempt 1 | Ended after 140 s, because one machine's network stalled for over 12 s | 1.0, 0.6, 0.05, 0.5, 1.8 |
+| Attempt 2 | Abandoned at 24% after 250 s, with about 800 s left | 2.5, 0.9, 0.04, 0.2, 0.4 at its end |
+
+All of labeling had taken 156 s in 0.4.0. At the end the machines were busy: flushes and merges of the reverse entries took 1.3 cores and wrote 75 MB/s, twice the workers' 0.64 cores. [long-loads.md](long-loads.md) continues from there.
+
+## Label servers, and 0.5.0 again
+
+The same machines then ran three clusters of 200 in turn, each for 14 s of warm-up and 20 s on a new graph.
+
+| Write p50 / p99, read p50 / p99 | 0.5.0 | No tiers | 36 label servers, without relays |
+| --- | --- | --- | --- |
+| Turn 1 (23 of 24 clients for the tiers) | 45 / 398, 18 / 169 | 48 / 230, 24 / 158 | 78 / 325, 44 / 154 |
+| Turn 2 | 43 / 269, 18 / 114 | 58 / 338, 30 / 296 | 65 / 271, 37 / 213 |
+| Turn 3 | 41 / 238, 18 / 135 | 65 / 441, 31 / 380 | 65 / 244, 38 / 183 |
+| Thousand frames/s | 983, 982, 954 | 1,068, 1,020, 1,011 | 304, 332, 337 |
+| Cores withheld from the median server | 0.30, 0.31, 0.36 | 0.39, 0.56, 0.60 | 0.35, 0.47, 0.35 |
+| Burst: million edges/s, thousand queries/s, write p50 / p99 | | 2.94, 392, 242 / 1,325 for 60 s | 3.27, 182 / 528 for 20 s |
+
+- **This set contradicts the first: without tiers, the p99 was 0.58, 1.26 and 1.85 times that of 0.5.0,** and the medians were worse in every turn. So "no worse on the same 200" is not established. The hosts withheld more time in those turns, and
+  the runs cannot tell whether that was chance or the effect of our higher CPU use on shared hosts. The order was the same in each turn, so an effect of the preceding run is not excluded either.
+- **The tiers gained nothing reliable.** The root's leader sent 11,000 packets and 32 MB a second, its commit took 12 / 41 ms, and its leadership moved several times in a run. Slow label servers stayed in the tier. They now go through the relays, which is unmeasured ([two-tiers.md](two-tiers.md)).
+- Both bursts starved the listings: 75 of 1,173 missed without tiers, and most with them.
+- With tiers, kills of the root's leader and of two label servers caused no miss, and the slowest write took 603 ms.
+
 ## Polling and pacing
 
 **Question, written before the run.** On the second set of machines, 200 servers had a slower median than 0.5.0, and their hosts withheld more time. Do polling or pacing cause that? One machine has no packet cost. The smallest cluster
 with dedicated relays and sparse links has about 120 servers, with 14 clients at the same rate for each server.
+
+**Neither does.** Commit 1a78846e switched between four variants every 8 s, five times round, at 170,000 edges/s. Each cell is the median of five phases' median second. This third set of machines was quieter: the median server lost 0.1 cores.
+
+| Variant | Write p50 / p99 | Read p50 / p99 | Server's cores | Thousand frames/s |
+| --- | --- | --- | --- | --- |
+| Default | 31 / 87 | 16 / 51 | 1.08 | 660 |
+| No polling | 35 / 96 | 16 / 53 | 0.88 | 644 |
+| No pacing | 31 / 89 | 13 / 46 | 1.01 | 709 |
+| Neither | 33 / 84 | 14 / 43 | 0.84 | 691 |
+
+A variant's phases differed by more than the variants do. Pacing saves only 7% of the frames on such sparse links, and costs a read 2 to 3 ms. The defaults stay.
+
+## What stands in the way
+
+1. **The machines' own tail.** An echo takes 15 to 40 ms at p99, and no server code is in it. Twice the limit, 14 ms, is below that.
+2. **Six round trips against three.** Lookups beside the commit and parallel commits were bounded at under 7%, or break the recovery checks ([fewer-packets.md](fewer-packets.md)).
+3. **The root's leader,** once the checks are on few servers, and a swap of slow label servers that takes a minute while their slowness changes in seconds.
+4. **Not known:** why 0.5.0 has the faster median on 200 machines. The next run should vary the order, and try one HTTP thread, since a check crosses threads more often than it did.
