@@ -4,6 +4,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.job.JobTimeouts;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
@@ -224,7 +225,11 @@ public final class OperationLeader {
         Attempt attempt = record.attempt();
         long silentNanos = readActiveNanos() - getActivity(record).heardNanos;
         if (attempt.coordinatorId() != Attempt.NO_COORDINATOR) {
-            return silentNanos <= context.getTimeouts().extendTimeout(MAX_COORDINATOR_SILENCE_NANOS)
+            OperationProgress progress = getActivity(record).progress;
+            long ageNanos = progress == null ? 0 : progress.elapsedMillis() * MILLISECOND;
+            long timeoutNanos = context.getTimeouts().extendTimeout(MAX_COORDINATOR_SILENCE_NANOS)
+                    + JobTimeouts.computeExtensionNanos(ageNanos);
+            return silentNanos <= timeoutNanos
                     ? null
                     : new OperationChange.Retry(
                             record.id(),

@@ -118,7 +118,7 @@ final class BlockChannel {
             if (block.isPaced || ++block.silentTicks == 1) {
                 continue;
             }
-            if (block.silentTicks > TIMEOUT_TICKS) {
+            if (JobTimeouts.hasExpired(block.silentTicks, TIMEOUT_TICKS, group.getAgeTicks())) {
                 int serverId = group.getServerId(block.id.receiverId());
                 group.fail(new JobFailure(
                         JobFailure.Cause.UNAVAILABLE,
@@ -126,8 +126,10 @@ final class BlockChannel {
                         "server %d cannot reach server %d".formatted(host.getServerId(), serverId)));
                 return;
             }
-            block.isProbed = true;
-            group.sendToWorker(block.id.receiverId(), new JobMessage.Probe(block.id));
+            if (JobTimeouts.isRepeatDue(block.silentTicks, TIMEOUT_TICKS)) {
+                block.isProbed = true;
+                group.sendToWorker(block.id.receiverId(), new JobMessage.Probe(block.id));
+            }
         }
     }
 

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each tick polls every server, and the answers trigger the retransmissions. A server's event loop answers, so a
  * slow worker does not time out. A server that has lost its workers cannot pass a barrier, because its incarnation has
- * changed. A disk that stays stalled ends the job if other replicas can run its workers.
+ * changed. A disk that stays stalled ends the job if other replicas can run its workers. {@link JobTimeouts} extends both timeouts.
  */
 public final class Job implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Job.class);
@@ -65,6 +65,7 @@ public final class Job implements AutoCloseable {
     private JobMessage.@Nullable Release lastRelease;
     private byte @Nullable [] unsentCommand;
     private @Nullable Consumer<List<byte[]>> onResults;
+    private long ageTicks;
     private int barrier;
     private int arrivedCount;
     private boolean isClosed;
@@ -140,13 +141,14 @@ public final class Job implements AutoCloseable {
     }
 
     void handleTick() {
+        ageTicks++;
         members.forEach((serverId, member) -> {
             member.stalledTicks = needsReassignment(member) ? member.stalledTicks + 1 : 0;
             if (isClosed) {
                 return;
-            } else if (++member.silentTicks > TIMEOUT_TICKS) {
+            } else if (JobTimeouts.hasExpired(++member.silentTicks, TIMEOUT_TICKS, ageTicks)) {
                 fail(new JobFailure(JobFailure.Cause.UNAVAILABLE, serverId, "server " + serverId + " is silent"));
-            } else if (member.stalledTicks > STALL_TIMEOUT_TICKS) {
+            } else if (JobTimeouts.hasExpired(member.stalledTicks, STALL_TIMEOUT_TICKS, ageTicks)) {
                 fail(new JobFailure(
                         JobFailure.Cause.UNAVAILABLE, serverId, "the disk of server " + serverId + " has stalled"));
             } else {

@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.job;
 
-import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.platform.Platform;
@@ -25,8 +24,6 @@ import java.util.function.Predicate;
 public final class JobHost {
     /** 40 MB/s, which is below the speed of a slow link, so that no queue forms ahead of a check's frames. */
     private static final long PACED_NANOS_PER_BYTE = 25;
-
-    private static final long TICK_NANOS = 100 * MILLISECOND;
 
     private final int serverId;
     private final Platform platform;
@@ -166,7 +163,7 @@ public final class JobHost {
     private void scheduleTick() {
         if (!isTickScheduled && !(jobs.isEmpty() && groups.isEmpty())) {
             isTickScheduled = true;
-            platform.loop().schedule(TICK_NANOS, this::handleTick);
+            platform.loop().schedule(JobTimeouts.TICK_NANOS, this::handleTick);
         }
     }
 

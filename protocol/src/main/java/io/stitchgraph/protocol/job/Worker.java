@@ -202,6 +202,12 @@ public final class Worker {
         callOnLoop(onDone -> host.paceTransfer(byteCount, () -> runTask(() -> call.accept(onDone))), next);
     }
 
+    /** Returns the timeout of a wait that has lasted waitedNanos; see {@link JobTimeouts}. Called on the event loop. */
+    public long extendTimeout(long baseTimeoutNanos, long waitedNanos) {
+        return baseTimeoutNanos
+                + JobTimeouts.computeExtensionNanos(group.getAgeTicks() * JobTimeouts.TICK_NANOS - waitedNanos);
+    }
+
     /**
      * Calls slice on the event loop until it returns false, and yields to checks. A slice should take about 50
      * microseconds. It may use the program's state unless another chain of continuations does so meanwhile.

@@ -44,6 +44,7 @@ final class WorkerGroup {
     private int barrier;
     private boolean isResult;
     private int silentTicks;
+    private long ageTicks;
 
     WorkerGroup(JobHost host, long jobId, int coordinatorId, List<Assignment> assignments) {
         this.host = host;
@@ -85,6 +86,10 @@ final class WorkerGroup {
         return assignments.get(workerId).serverId();
     }
 
+    long getAgeTicks() {
+        return ageTicks;
+    }
+
     int getBarrier() {
         return barrier;
     }
@@ -117,11 +122,15 @@ final class WorkerGroup {
     }
 
     void handleTick() {
-        if (++silentTicks > TIMEOUT_TICKS) {
+        if (JobTimeouts.hasExpired(++silentTicks, TIMEOUT_TICKS, ++ageTicks)) {
             close();
-        } else {
-            List.copyOf(workers.keySet()).forEach(workerId -> callChannel(workerId, BlockChannel::handleTick));
+            return;
         }
+        if (silentTicks > TIMEOUT_TICKS && JobTimeouts.isRepeatDue(silentTicks, TIMEOUT_TICKS)) {
+            // A coordinator that no longer has the job answers with a Stop, which frees the memory for the next attempt.
+            sendStatus(false);
+        }
+        List.copyOf(workers.keySet()).forEach(workerId -> callChannel(workerId, BlockChannel::handleTick));
     }
 
     /** Stops the workers. The group remains, to repeat the failure until the coordinator has it. */

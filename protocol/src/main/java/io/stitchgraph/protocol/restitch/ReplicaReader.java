@@ -222,7 +222,7 @@ public final class ReplicaReader {
         long elapsedNanos = loop.getNanoTime() - startNanos;
         if (result != null) {
             onDone.accept(result);
-        } else if (replica == null || elapsedNanos > WAIT_TIMEOUT_NANOS) {
+        } else if (replica == null || elapsedNanos > worker.extendTimeout(WAIT_TIMEOUT_NANOS, elapsedNanos)) {
             worker.failJob(JobFailure.Cause.UNAVAILABLE, "its replica does not " + expectation);
         } else {
             loop.schedule(

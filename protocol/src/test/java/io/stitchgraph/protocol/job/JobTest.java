@@ -127,6 +127,61 @@ class JobTest {
         assertNothingRemains();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void oldJobOutlastsAPausedServer(int serverId) {
+        startOldJob(3);
+        cluster.simulation.getServer(serverId).pause();
+        assertThat(cluster.awaitEnd(Duration.ofSeconds(17))).isFalse();
+        cluster.simulation.getServer(serverId).resume();
+
+        assertThat(cluster.awaitEnd(Duration.ofSeconds(60))).isTrue();
+        assertThat(cluster.failure).isNull();
+        assertThat(cluster.results).hasSize(WORKER_COUNT);
+    }
+
+    @Test
+    void oldJobOutlastsABrokenLinkBetweenWorkers() {
+        startOldJob(3);
+        cluster.simulation.getNetwork().blockLink(1, 2);
+        assertThat(cluster.awaitEnd(Duration.ofSeconds(17))).isFalse();
+        cluster.simulation.getNetwork().healPartitions();
+
+        assertThat(cluster.awaitEnd(Duration.ofSeconds(60))).isTrue();
+        assertThat(cluster.failure).isNull();
+        assertThat(cluster.results).hasSize(WORKER_COUNT);
+    }
+
+    @Test
+    void oldJobFailsAfterItsExtendedTimeout() {
+        startOldJob(Integer.MAX_VALUE);
+        cluster.simulation.getServer(2).crash();
+        assertThat(cluster.awaitEnd(Duration.ofSeconds(14))).isFalse();
+
+        assertUnavailable(2);
+    }
+
+    @Test
+    void oldJobFailsAtOnceWhenAServerRestarts() {
+        startOldJob(Integer.MAX_VALUE);
+        cluster.simulation.getServer(1).crash();
+        cluster.startServer(1);
+
+        assertThat(cluster.awaitEnd(Duration.ofSeconds(1))).isTrue();
+        assertUnavailable(1);
+    }
+
+    @Test
+    void oldJobFreesTheWorkersOfARestartedCoordinator() {
+        startOldJob(Integer.MAX_VALUE);
+        cluster.simulation.getServer(0).crash();
+        cluster.startServer(0);
+        cluster.simulation.getScheduler().runFor(Duration.ofSeconds(8));
+
+        assertThat(cluster.getHost(1).getMemoryBytes()).isZero();
+        assertThat(cluster.getHost(2).getMemoryBytes()).isZero();
+    }
+
     @Test
     void waitsForASlowWorker() {
         long endNanos = cluster.simulation.getScheduler().getNanoTime()
@@ -171,6 +226,23 @@ class JobTest {
         WorkerReport report = cluster.job.getReports().getFirst();
         assertThat(report.memoryBytes()).isBetween(1L << 20, 5L << 20);
         assertThat(report.spilledBytes()).isGreaterThanOrEqualTo(15 << 20);
+    }
+
+    /** Returns when the job is 60 s old, and its workers begin their roundCount rounds. */
+    private void startOldJob(int roundCount) {
+        Duration age = Duration.ofSeconds(60);
+        cluster.startJob(WORKER_COUNT, worker -> {
+            worker.getMemory().allocate(1000);
+            int serverId = worker.getWorkerId() % SERVER_COUNT;
+            worker.<Boolean>callOnLoop(
+                    onDone -> cluster.getHost(serverId)
+                            .getPlatform()
+                            .loop()
+                            .schedule(age.toNanos(), () -> onDone.accept(true)),
+                    _ -> runRounds(worker, roundCount));
+        });
+        assertThat(cluster.awaitEnd(age)).isFalse();
+        assertThat(cluster.getHost(1).getMemoryBytes()).isPositive();
     }
 
     private void startEndlessJob() {
