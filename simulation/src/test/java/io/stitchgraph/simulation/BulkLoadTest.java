@@ -1,6 +1,7 @@
 package io.stitchgraph.simulation;
 
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -87,6 +89,67 @@ class BulkLoadTest {
                     .containsExactly(expectedDegree, expectedDegree, expectedDegree);
             assertThat(countEdgesOnEachReplica(key, version - 1)).containsExactly(0L, 0L, 0L);
         }
+    }
+
+    /** Small heaps make small calls, so the crash finds acknowledged, pending and unsent entries in each worker. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void skipsAcknowledgedReverseEntriesInNextAttempt(int crashedId) {
+        scripted.cluster
+                .getServerIds()
+                .forEach(id -> scripted.getServer(id).getMemory().setMaxHeapBytes(1 << 20));
+        List<TextEdge> edges = createChain("loaded:" + "x".repeat(100), 3_000);
+        // The end of a reverse entry: the number in its second key, and its type.
+        Pattern entryPattern = Pattern.compile("(?s):(\\d+).\\xFFlink");
+        Set<String> sentEntries = new HashSet<>();
+        scripted.cluster.getNetwork().setFilter((senderId, receiverId, frame) -> {
+            // The restarted server's replicas fetch earlier entries.
+            if (senderId != crashedId && receiverId != crashedId) {
+                entryPattern
+                        .matcher(new String(frame, ISO_8859_1))
+                        .results()
+                        .forEach(match -> sentEntries.add(match.group(1)));
+            }
+            return true;
+        });
+        BulkLoader loader = startLoad(edges);
+        scripted.cluster.waitUntil("1,500 reverse entries are sent", LOAD_TIMEOUT, () -> sentEntries.size() >= 1_500);
+        scripted.getServer(crashedId).crash();
+        scripted.cluster.startServer(crashedId);
+        Set<String> earlierEntries = Set.copyOf(sentEntries);
+        sentEntries.clear();
+
+        OperationRecord load = waitForEnd(loader);
+        assertThat(load.attempt().number()).isGreaterThan(1);
+        sentEntries.retainAll(earlierEntries);
+        assertThat(sentEntries.size()).as("repeated entries").isLessThan(earlierEntries.size() * 2 / 3);
+        scripted.cluster.waitUntilReady();
+        scripted.runFor(Duration.ofSeconds(2));
+        for (TextEdge edge : edges.subList(0, edges.size() - 1)) {
+            assertThat(countEdgesOnEachReplica(edge.target(), load.result().version()))
+                    .containsExactly(2L, 2L, 2L);
+        }
+    }
+
+    /** The servers include the coordinator and the root's leader. The lost frames keep the attempt labeling. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void keepsOldAttemptDuringNetworkStall(int stalledId) {
+        scripted.cluster.getNetwork().setFilter((_, _, frame) -> !new String(frame, ISO_8859_1).contains("\u00FFlink"));
+        BulkLoader loader = startLoad(createChain("loaded", 2_000));
+        scripted.runFor(Duration.ofSeconds(80));
+        assertThat(loader.findStatus().orElseThrow().progress().phase()).isEqualTo("labeling");
+        scripted.cluster.getNetwork().isolateServer(stalledId);
+        scripted.cluster.getNetwork().setFilter((_, _, _) -> true);
+        scripted.runFor(Duration.ofSeconds(18));
+        scripted.cluster.getNetwork().healPartitions();
+
+        OperationRecord load = waitForEnd(loader);
+
+        assertThat(load.state()).isEqualTo(OperationRecord.State.DONE);
+        assertThat(load.attempt().number()).as(load.error()).isEqualTo(1);
+        assertThat(scripted.readNode(0, "loaded:0").size()).isEqualTo(2_000);
+        scripted.recoverAndAudit();
     }
 
     private List<Long> countEdgesOnEachReplica(String key, long version) {

@@ -127,7 +127,8 @@ final class WorkerGroup {
             return;
         }
         if (silentTicks > TIMEOUT_TICKS && JobTimeouts.isRepeatDue(silentTicks, TIMEOUT_TICKS)) {
-            // A coordinator that no longer has the job answers with a Stop, which frees the memory for the next attempt.
+            // A coordinator that no longer has the job answers with a Stop, which frees the memory for the next
+            // attempt.
             sendStatus(false);
         }
         List.copyOf(workers.keySet()).forEach(workerId -> callChannel(workerId, BlockChannel::handleTick));

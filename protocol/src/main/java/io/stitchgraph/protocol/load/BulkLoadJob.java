@@ -123,7 +123,10 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
         job = jobs.startJob(
                 JobKind.LOAD,
                 WorkerPlanner.assignShards(context.view(), suspectIds),
-                new ByteWriter().writeVarint(record.id()).toByteArray(),
+                new ByteWriter()
+                        .writeVarint(record.id())
+                        .writeVarint(record.recoveryRevision())
+                        .toByteArray(),
                 failure -> attempt.handleFailure(failure, suspectIds));
         attempt.enterPhase(LABELING);
         runCommand(new LoadCommand.LabelEdges(List.copyOf(excludedKeys)), results -> {

@@ -8,7 +8,9 @@ import io.stitchgraph.protocol.job.model.JobKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.restitch.ReplicaReader;
 import io.stitchgraph.protocol.shard.ShardReplica;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -23,6 +25,8 @@ public final class BulkLoads implements OperationJob.Factory {
 
     /** The server that failed the last attempt that was coordinated here. */
     private final SequencedSet<Integer> suspectIds = new LinkedHashSet<>();
+
+    private final Map<Integer, ReverseProgress> reverseProgressByShard = new HashMap<>();
 
     /** @param freeMemoryBytes what the label indexes leave of this server's memory, for themselves and for jobs */
     public BulkLoads(
@@ -43,7 +47,14 @@ public final class BulkLoads implements OperationJob.Factory {
         jobHost.registerProgram(JobKind.LOAD, (worker, parameters) -> {
             var replica =
                     new ReplicaReader(worker, context.platform().loop(), () -> localShards.apply(worker.getShardId()));
-            return new LoadProgram(context, worker, parameters.readVarint(), gateway, replica, spareReplicaBytes);
+            long operationId = parameters.readVarint();
+            long recoveryRevision = parameters.readVarint();
+            ReverseProgress progress = reverseProgressByShard.compute(
+                    worker.getShardId(),
+                    (_, known) -> known != null && known.isValidFor(operationId, recoveryRevision)
+                            ? known
+                            : new ReverseProgress(operationId, recoveryRevision));
+            return new LoadProgram(context, worker, progress, gateway, replica, spareReplicaBytes);
         });
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 /** What {@link BulkLoadJob} asks of each {@link LoadProgram}, in this order. The last kind repeats. */
 sealed interface LoadCommand {
     /**
-     * Finds the components of the load's own edges, and stages their reverse entries. It skips the edges of excludedKeys. The result is the
+     * Finds the components of the load's own edges, and stages their reverse entries. The components omit the edges of excludedKeys. The result is the
      * shard's numbers of edges and of keys.
      */
     record LabelEdges(List<byte[]> excludedKeys) implements LoadCommand {}

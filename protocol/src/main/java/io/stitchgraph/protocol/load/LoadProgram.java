@@ -53,6 +53,7 @@ final class LoadProgram implements JobProgram {
     private final LongSupplier spareReplicaBytes;
     private final Worker worker;
     private final long operationId;
+    private final ReverseProgress reverseProgress;
     private final Partitioner partitioner;
     private final StageCalls stageCalls;
     private final Gateway gateway;
@@ -81,7 +82,7 @@ final class LoadProgram implements JobProgram {
     LoadProgram(
             ServerContext context,
             Worker worker,
-            long operationId,
+            ReverseProgress reverseProgress,
             Gateway gateway,
             ReplicaReader replica,
             LongSupplier spareReplicaBytes) {
@@ -92,7 +93,8 @@ final class LoadProgram implements JobProgram {
         summaries =
                 new LiveSummaries(worker, replica, gateway, context.platform().loop());
         this.replica = replica;
-        this.operationId = operationId;
+        this.reverseProgress = reverseProgress;
+        operationId = reverseProgress.getOperationId();
         partitioner = context.partitioner();
         labeler = new GraphLabeler(worker, partitioner);
         keys = labeler.getKeys();
@@ -142,12 +144,13 @@ final class LoadProgram implements JobProgram {
                 shares[part] = share;
                 worker.setProgress(Math.min(shares[0], shares[1]));
             };
+            // The progress counts excluded edges too. The load's rule hides their reverse entries.
             new ReverseEntrySender(
                             worker,
                             stageCalls,
                             partitioner,
-                            operationId,
-                            openCursor.get(),
+                            reverseProgress,
+                            edges.openCursor(0, 1, worker.getBufferBytes()),
                             reportShare.apply(0),
                             finishPart)
                     .sendEntries();

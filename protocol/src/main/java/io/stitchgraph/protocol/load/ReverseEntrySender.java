@@ -10,6 +10,8 @@ import io.stitchgraph.protocol.job.Worker;
 import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.storage.edge.EdgeCursor;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
@@ -25,7 +27,8 @@ final class ReverseEntrySender {
     private final Worker worker;
     private final StageCalls calls;
     private final Partitioner partitioner;
-    private final long operationId;
+    private final ReverseProgress progress;
+    private final long skippedEdgeCount;
     private final EdgeCursor edges;
     private final DoubleConsumer onProgress;
     private final Runnable onDone;
@@ -33,6 +36,14 @@ final class ReverseEntrySender {
     private final ByteWriter[] recordsByShard;
     private final int maxCallCount;
     private final int[] callCountsByShard;
+
+    /** For each shard, the index of the first edge in its records. */
+    private final long[] firstEdgeIndexesByShard;
+
+    /** The index of the first edge of each call in flight, and of each shard's unsent records. */
+    private final LongSortedSet pendingEdgeIndexes = new LongRBTreeSet();
+
+    private long readEdgeCount;
     private int callCount;
 
     /** The shard whose records are full while it has maxCallCount calls, or -1. No edge is read until one of those ends. */
@@ -44,14 +55,15 @@ final class ReverseEntrySender {
             Worker worker,
             StageCalls calls,
             Partitioner partitioner,
-            long operationId,
+            ReverseProgress progress,
             EdgeCursor edges,
             DoubleConsumer onProgress,
             Runnable onDone) {
         this.worker = worker;
         this.calls = calls;
         this.partitioner = partitioner;
-        this.operationId = operationId;
+        this.progress = progress;
+        skippedEdgeCount = progress.getEdgeCount();
         this.edges = edges;
         this.onProgress = onProgress;
         this.onDone = onDone;
@@ -59,6 +71,7 @@ final class ReverseEntrySender {
                 worker.getBufferBytes() / partitioner.getShardCount(), MIN_CALL_BYTES, StageCalls.CALL_BYTES);
         maxCallCount = Math.max(1, worker.getBufferBytes() / partitioner.getShardCount() / callBytes);
         callCountsByShard = new int[partitioner.getShardCount()];
+        firstEdgeIndexesByShard = new long[partitioner.getShardCount()];
         recordsByShard = new ByteWriter[partitioner.getShardCount()];
         Arrays.setAll(recordsByShard, _ -> new ByteWriter());
     }
@@ -70,14 +83,15 @@ final class ReverseEntrySender {
 
     private boolean readSlice() {
         for (int count = 0; count < Exchange.SLICE_SIZE; count++) {
-            if (!edges.advanceEdge()) {
+            if (skippedEdgeCount == ReverseProgress.ALL_EDGES || !edges.advanceEdge()) {
                 hasReadAll = true;
                 onProgress.accept(1);
                 IntStream.range(0, recordsByShard.length).forEach(this::sendRecords);
                 finishIfIdle();
                 return false;
             }
-            if (!edges.isSelfLoop() && !addEntry()) {
+            long edgeIndex = readEdgeCount++;
+            if (edgeIndex >= skippedEdgeCount && !edges.isSelfLoop() && !addEntry(edgeIndex)) {
                 return false;
             }
         }
@@ -85,9 +99,13 @@ final class ReverseEntrySender {
     }
 
     /** Returns false if reading must wait. */
-    private boolean addEntry() {
+    private boolean addEntry(long edgeIndex) {
         int shardId = partitioner.getShard(
                 partitioner.hashKey(edges.getArray(), edges.getTargetOffset(), edges.getTargetLength()));
+        if (recordsByShard[shardId].getLength() == 0) {
+            firstEdgeIndexesByShard[shardId] = edgeIndex;
+            pendingEdgeIndexes.add(edgeIndex);
+        }
         edges.writeReverseRecord(recordsByShard[shardId]);
         if (recordsByShard[shardId].getLength() >= callBytes) {
             // Edges are in the order of their sources' hashes.
@@ -105,24 +123,27 @@ final class ReverseEntrySender {
         }
         Bytes records = Bytes.wrap(recordsByShard[shardId].toByteArray());
         recordsByShard[shardId].truncate(0);
+        long firstEdgeIndex = firstEdgeIndexesByShard[shardId];
         callCountsByShard[shardId]++;
         callCount++;
         worker.<Boolean>sendOnLoop(
                 records.length(),
                 onResult -> calls.appendReverseEntries(
-                        operationId,
+                        progress.getOperationId(),
                         shardId,
                         records,
                         worker::isClosed,
                         Callback.create(
                                 onResult, (_, message) -> worker.failJob(JobFailure.Cause.UNAVAILABLE, message))),
-                isStaged -> handleResult(shardId, isStaged));
+                isStaged -> handleResult(shardId, firstEdgeIndex, isStaged));
     }
 
-    private void handleResult(int shardId, boolean isStaged) {
+    private void handleResult(int shardId, long firstEdgeIndex, boolean isStaged) {
         if (!isStaged) {
             throw new JobException(JobFailure.Cause.UNAVAILABLE, "the load is not sealed on shardId=" + shardId);
         }
+        pendingEdgeIndexes.remove(firstEdgeIndex);
+        progress.raiseEdgeCount(pendingEdgeIndexes.isEmpty() ? readEdgeCount : pendingEdgeIndexes.firstLong());
         callCountsByShard[shardId]--;
         callCount--;
         if (hasReadAll) {
@@ -137,6 +158,7 @@ final class ReverseEntrySender {
 
     private void finishIfIdle() {
         if (callCount == 0) {
+            progress.raiseEdgeCount(ReverseProgress.ALL_EDGES);
             onDone.run();
         }
     }
