@@ -81,6 +81,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Merging a bulk load with a graph that keeps changing](load-rounds.md)
 - [The re-stitch's merge algorithm](restitch-algorithm.md)
 - [Jobs and the audit's speed](restitch-jobs.md)
+- [Loads that take minutes](long-loads.md)
 
 ## Running a cluster
 

@@ -1,0 +1,54 @@
+# Loads that take minutes
+
+**Problem.** On 200 machines of 4 vCPUs, the labeling of 15 billion edges was abandoned. In 0.4.0, which had no reverse entries, it took 156 s.
+
+1. After 140 s one machine's network stalled for 12 to 18 s, and the timeout of 3 s ended the attempt.
+2. The second attempt reached 24% in 250 s. The median machine used 1.3 cores for flushes and merges, 0.64 for workers and sorts, 0.32 for the protocol and 0.9 for the network.
+   Of 60 stack samples of the flush and merge threads, 18 were decoding a merge's input. That attempt appended the first one's reverse entries again.
+
+**Neither change below has run on many machines, and the first attempt's reverse entries are no cheaper than before.**
+
+## Timeouts that grow with the job's age
+
+Five timeouts could end an attempt during a stall: the coordinator's for a server (3 s), a worker's for a link (5 s), for its coordinator (6 s) and for its replica (10 s), and the root's for the coordinator (5 s).
+These, and the one for a stalled disk, now grow by a quarter of the age at which the wait began, up to 60 s more. At 140 s a job outlasts 38 s. The divisor was not tuned: an eighth would barely have covered the observed stall.
+A larger constant was rejected, because it delays the retry of every small removal.
+
+- **The cost:** a server that dies and does not return delays the next attempt by up to 60 s more. A restart still ends the job at once.
+- The workers of a restarted coordinator would have held their memory for a minute beside the next attempt. After 6 s of silence they now send their status each second, and a server without the job answers with a stop.
+  If only the direction from a live coordinator is broken, those statuses keep it waiting until the workers time out, so the delay can double.
+- Probes of an overdue block slow down to one a second after 5 s, since each may be answered with the whole reply.
+- The pause of the writes is unchanged, because the root ends it by itself.
+
+In the simulation, a load of 80 s keeps its first attempt while any one of five servers is cut off for 18 s.
+
+## A later attempt skips acknowledged reverse entries
+
+The sealed edges have one order, so a shard's progress is one number: the edges before the first one that is unsent or unacknowledged. The worker's server keeps it in memory, for one operation and one recovery of the root.
+Workers return to the same servers, except those of the failed one, which start from nothing. A position in the shard's log would cover those too, but needs a new record and checkpoint field, and would save one worker's entries in 181.
+A resumed worker still decodes the edges that it skips, unless it had finished.
+
+With five simulated servers and a crash after about 2,000 entries, 416 to 665 of them were sent again, against all without the change. The same number spares the second job of a load that excludes blocked nodes.
+
+## Fewer merges in a stage: rejected
+
+`EdgeStoreBenchmark DIRECTORY HEX STAGE 1 83000000 0 600000 1000` stages both entries of a real shard's edges. The variants changed only the stage's `fanIn` in `MergePolicy`, and `maxTierRunCount` to twice that.
+Each is one run, all three at once on a host with a load average of 70.
+
+| Fan-in | CPU until the commit, ns/edge | Written, B/edge | Peak disk, times the size at rest |
+| --- | --- | --- | --- |
+| 16 (kept) | 1,651 | 78 | 1.64 |
+| 32 | 1,545 | 67 | 1.93 |
+| No merges | 1,062 | 45 | 2.63 |
+
+I expected merges to be most of the cost. They are 36%, and omitting them only defers them to after the commit, where reads visit hundreds of runs. Each small run stores most of its sources again, which raises the peak.
+
+## Not built: sorted delivery
+
+Each of three replicas logs a reverse entry as about 60 bytes of text, sorts it, packs it, and merges it once or twice. The final size is about 12 B. So only a design that packs each entry once, in final order, is much cheaper:
+
+1. Each origin partitions its reverse entries by destination and by a range of the target's hash, in packed scratch files. That is about 1.5 GB for a real shard.
+2. For one range after another, the destination's worker collects all origins' entries, sorts them in memory, and writes one run file. The ranges are disjoint, so the files form one run, which needs no merge and stores each source once.
+3. It appends the packed files to its log, and the replicas only verify and link them. The last finished range is the position for a later attempt.
+
+By those sizes the logs and the network would carry about a fifth of the bytes, and the replicas' sorts and packing would be a third. These are estimates. It needs a new log record, a run that grows by files, and scratch space in the capacity check.
