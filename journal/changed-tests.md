@@ -43,7 +43,7 @@ A model that wrote none of these changes read them. Its own restorations have ha
 | New tests | A scan found none without a check, apart from a benchmark. Two cases of `RetentionTest` now require that the files which they damage exist. `SimulationTest` now requires that its seeds reach expiries, retentions, the feed and increments. |
 
 Random seeds now also start retentions while earlier removals run (24 of seeds 1 to 300), and let `historyDays` start them (28). All 300 pass.
-`historyDays` is never set beside removals, because the oracle needs an export of the version before each removal.
+`historyDays` is never set beside removals, because the oracle needs an export of the version before each removal. Of seeds 301 to 600, seed 562 failed on a wrong new check, which took the error of a retried attempt for a failed retention. It now reads the state, as `Retainer` does.
 
 ### The independent check
 

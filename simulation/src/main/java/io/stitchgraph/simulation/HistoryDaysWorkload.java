@@ -5,6 +5,7 @@ import static io.stitchgraph.simulation.ViolationError.checkThat;
 
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.operation.OperationKind;
+import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.Setting;
 import io.stitchgraph.protocol.operation.Settings;
@@ -83,10 +84,10 @@ final class HistoryDaysWorkload {
                     .filter(record -> record.getKind() == OperationKind.RETENTION)
                     .toList();
             checkThat(
-                    records.stream().allMatch(record -> record.error().isEmpty()),
+                    records.stream().noneMatch(record -> record.state() == OperationRecord.State.FAILED),
                     "a fault may only delay a retention: %s",
                     records);
-            if (records.stream().allMatch(record -> record.isEnded())) {
+            if (records.stream().allMatch(OperationRecord::isEnded)) {
                 client.getVersions().recordRetentionEnd(cluster.getScheduler().getNanoTime(), readOldestVersion());
                 return records.stream()
                         .filter(record -> record.definition().name().startsWith("historyDays"))
