@@ -40,6 +40,7 @@ A model that wrote none of these changes read them. Its own restorations have ha
 | The same seed's failure with a 410 | `IncrementAudit` had drawn a deleted version. The advice of a salvage that was added for it had no test, and is missing if the restored root predates the retention. That is a new expected failure. |
 | `DamageTest`, the new expected failure | A new case with a known issue. No passing test became an expected failure. |
 | `ConsoleBrowserTest` since 6f673c74 | **Restored:** the step across skipped versions, its URL, the previous page, and the order of a ban and an unban. The notice of a partial drawing went with its feature. |
+| `RemovalClient` repeats a failed block | **Was looser, tightened.** It repeated a block after any failure, which the checker only counts. It now does so only after a ban. |
 | New tests | A scan found none without a check, apart from a benchmark. Two cases of `RetentionTest` now require that the files which they damage exist. `SimulationTest` now requires that its seeds reach expiries, retentions, the feed and increments. |
 
 Random seeds now also start retentions while earlier removals run (24 of seeds 1 to 300), and let `historyDays` start them (28). All 300 pass.

@@ -124,7 +124,9 @@ final class RemovalClient {
             writeEdges(random, List.of(new Edge(generator.chooseKey(random), readKeys.getFirst(), "link")));
         }
         // A concurrent ban of one of its nodes fails a block, and the run would then test none.
-        if (kind == Kind.BLOCK && status.path("state").asText().equals("failed")) {
+        if (kind == Kind.BLOCK
+                && status.path("state").asText().equals("failed")
+                && status.path("error").asText().contains("banned")) {
             runOperation(random, kind);
         }
     }
