@@ -107,3 +107,19 @@ The two series did not alternate, and there were other changes between them. The
 - The first second of a spike over HTTP has 40 to 60%. The flood must expire before the window can grow again. Starting the limit at the first slow success would shorten that, but would throttle after every stall.
 - At ten times the stream's capacity the generator had to make over 6 million attempts a second, and 45,000 to 115,000 answers a second were late. Its 16 threads counted in shared atomic numbers, and each local refusal
   took the lock that the I/O thread needs for each response. Both are removed now. The table is from before that change, which has not been measured on an idle machine.
+
+## Goodput after the generator's fix
+
+Commit 3f692d51b ran three times on an idle 32-core machine, with the commands of [the manual](../docs/overload.md#measured-goodput). The earlier series ran
+separately and not alternately, so the differences are no measured gain. No answer was wrong.
+
+| | Stream, earlier | Stream, 3f692d51b | HTTP, earlier | HTTP, 3f692d51b |
+| --- | --- | --- | --- | --- |
+| Capacity, thousands of checks a second | 207, 140, 237 | 153, 146, 202 | 57, 58, 55 | 55, 53, 50 |
+| Goodput at 3 times, % | 96, 127, 67 | 129, 119, 94 | 85, 78, 80 | 72, 75, 89 |
+| Goodput at 10 times, % | 39, 129, 35 | 101, 125, 76 | 74, 69, 78 | 81, 81, 89 |
+
+- At 2 million checks a second, the stream had 76% instead of 39%, and only 549 late answers a second. That supports the guess that the generator had caused the low figures.
+- The stream answered 154,000 to 197,000 checks a second in every spike, so its percentages mostly reflect where the ramp ended. The ramp is not monotonic:
+  each run had a step at 131,000 to 142,000 a second with only 49,000 to 78,000 in time, and later steps with far more. The cause was not examined.
+- HTTP's first second (46 to 64%) explains only part of its misses. The two spikes that missed also had later seconds of 61 to 64%, and 7,700 to 8,600 timeouts a second. No fix was tried.
