@@ -523,10 +523,10 @@ class ConsoleBrowserTest {
         openPage("?node=card:9");
         browser.waitForTexts("#verdict", "No ban in the component");
         browser.click("#ban");
-        server.service.isHolding = true;
+        server.service.isHoldingBans = true;
         browser.click("dialog .primary");
         Runnable ban = server.takeHeldCallback();
-        server.service.isHolding = false;
+        server.service.isHoldingBans = false;
         browser.waitForTexts("#action-result span", "The ban of “card:9” is pending.");
         return ban;
     }

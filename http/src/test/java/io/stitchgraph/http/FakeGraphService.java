@@ -84,6 +84,7 @@ class FakeGraphService implements GraphService {
     volatile long lastTimeoutMillis;
     volatile long staleLagMillis = 1;
     volatile boolean isHolding;
+    volatile boolean isHoldingBans;
     volatile boolean isReady = true;
     volatile String restartBlocker;
     volatile String writeRefusal;
@@ -256,7 +257,7 @@ class FakeGraphService implements GraphService {
         List<byte[]> keys = request.keys();
         boolean banned = request.banned();
         OptionalLong basedOnVersion = request.basedOnVersion();
-        complete(timeoutMillis, callback, () -> {
+        complete(timeoutMillis, callback, isHolding || isHoldingBans, () -> {
             long newVersion = nextVersion();
             Set<String> supersededKeys = new HashSet<>();
             banChanges.stream()
@@ -482,6 +483,10 @@ class FakeGraphService implements GraphService {
     }
 
     private <T> void complete(long timeoutMillis, Callback<T> callback, Supplier<T> result) {
+        complete(timeoutMillis, callback, isHolding, result);
+    }
+
+    private <T> void complete(long timeoutMillis, Callback<T> callback, boolean isHeld, Supplier<T> result) {
         lastTimeoutMillis = timeoutMillis;
         Runnable completion = () -> {
             if (failure == null) {
@@ -490,7 +495,7 @@ class FakeGraphService implements GraphService {
                 callback.handleFailure(failure, "injected failure of shard 7");
             }
         };
-        if (isHolding) {
+        if (isHeld) {
             heldCallbacks.add(completion);
         } else {
             completion.run();
