@@ -171,3 +171,12 @@ of a busy host.
 At b3a8eb2, 1,499 of the seeds 3,000,000 to 3,001,499 passed. Seed 3,000,313 found a link to an edge run in the scratch directory of a replica that had been
 removed 60.01 s earlier. `LocalReplicas` deleted that directory after a fixed 60 s, and the check for leftover files waits just as long. So a moved replica's
 edges kept their disk space for a minute. It is now [deleted when the replica's work has ended](bugs/scratch-files-deleted-by-timer.md).
+
+## Open seeds
+
+All of 7100001 to 7110000 passed on 3f692d51. On 137f7117, whose seeds also set `historyDays` and start retentions beside removals, three of 7200001 to 7204000 failed. None is diagnosed.
+
+| Seed | Failure |
+| --- | --- |
+| 7202044 | A retention stays running for 2 minutes after the faults, in the phase "server 1 is catching up on shard 3". |
+| 7200420, 7201382 | The final check reads a version that a retention has deleted. Either the check missed a late retention, or one deleted too much. |
