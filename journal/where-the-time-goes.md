@@ -142,6 +142,12 @@ with dedicated relays and sparse links has about 120 servers, with 14 clients at
 
 A variant's phases differed by more than the variants do. Pacing saves only 7% of the frames on such sparse links, and costs a read 2 to 3 ms. The defaults stay.
 
+## Tiers behind the relays, and handoffs between threads
+
+**Questions, written before the run.** Do label servers behind the relays lower the p99, so that they should become the default, or should they leave the release? Does 0.5.0 keep its better median when the order of turns varies,
+and is the cause the handoffs between the HTTP thread and the protocol loop? What bounds the labeling of a load once there are a hundred shards? One machine has neither the packet cost nor the wake-ups of small virtual machines.
+The smallest cluster with dedicated relays has about 120 servers, with 14 clients at the same rate for each server.
+
 ## What stands in the way
 
 1. **The machines' own tail.** An echo takes 15 to 40 ms at p99, and no server code is in it. Twice the limit, 14 ms, is below that.
