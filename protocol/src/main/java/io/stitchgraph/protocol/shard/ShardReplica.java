@@ -456,6 +456,10 @@ public final class ShardReplica implements StateMachine {
         log.restoreCheckpoint(checkpoint, damage -> {
             follower.handleNewChunks();
             onDone.accept(damage);
+            // On an idle shard, no entry follows the checkpoint.
+            if (log.isRestored() && !isClosed) {
+                notifyBarriers();
+            }
         });
     }
 
@@ -472,8 +476,7 @@ public final class ShardReplica implements StateMachine {
             follower.handleNewChunks();
             mirrorSource.handleNewChunks();
         }
-        barrier.handleLogProgress();
-        banBarrier.handleLogProgress();
+        notifyBarriers();
     }
 
     @Override
@@ -589,6 +592,11 @@ public final class ShardReplica implements StateMachine {
             leadership.supervisor().close();
             leadership = null;
         }
+    }
+
+    private void notifyBarriers() {
+        barrier.handleLogProgress();
+        banBarrier.handleLogProgress();
     }
 
     private void logAssignments() {
