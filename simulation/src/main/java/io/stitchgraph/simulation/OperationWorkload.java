@@ -7,6 +7,7 @@ import static io.stitchgraph.simulation.ViolationError.checkThat;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.oracle.GraphTotals;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.operation.OperationRecord;
@@ -98,8 +99,7 @@ final class OperationWorkload {
         for (BulkLoader loader : loaders) {
             OperationRecord record = loader.findStatus().orElseThrow().record();
             countEnd(record, loader.isCancelled());
-            if (record.state() == OperationRecord.State.DONE
-                    && loader.getVersion() > client.getVersions().getRequestedOldestVersion()) {
+            if (record.state() == OperationRecord.State.DONE) {
                 readBeforeLoad(inputs.get(loaders.indexOf(loader)), loader.getVersion());
             }
         }
@@ -136,14 +136,23 @@ final class OperationWorkload {
                         .toList();
     }
 
-    /** The version before a load must show none of its hidden nodes. */
-    private void readBeforeLoad(List<TextEdge> edges, long loadVersion) {
+    /**
+     * The version before a load must show none of its hidden nodes. historyDays may delete that version at any time, also
+     * during the read.
+     */
+    void readBeforeLoad(List<TextEdge> edges, long loadVersion) {
         List<String> keys = edges.stream().map(TextEdge::target).limit(200).toList();
-        client.retryCall(() -> client.readComponents(
-                drawElement(random, cluster.getServerIds()),
-                keys,
-                new ReadMode.Pinned(loadVersion - 1),
-                RecordingClient.DEFAULT_TIMEOUT_MILLIS));
+        var mode = new ReadMode.Pinned(loadVersion - 1);
+        if (!isExpired(mode)) {
+            // The client rejects VERSION_EXPIRED for a version that no retention has deleted.
+            client.retryCallUntil(
+                    () -> client.readComponents(
+                            drawElement(random, cluster.getServerIds()),
+                            keys,
+                            mode,
+                            RecordingClient.DEFAULT_TIMEOUT_MILLIS),
+                    call -> call.isSuccessful() || call.getErrorCode() == ErrorCode.VERSION_EXPIRED);
+        }
     }
 
     private void startLoad() {

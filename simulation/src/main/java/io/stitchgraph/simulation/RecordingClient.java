@@ -5,6 +5,7 @@ import static io.stitchgraph.simulation.Keys.encodeKey;
 import static io.stitchgraph.simulation.Keys.encodeKeys;
 import static io.stitchgraph.simulation.ViolationError.checkThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.stitchgraph.oracle.BanWrite;
 import io.stitchgraph.oracle.BulkLoad;
 import io.stitchgraph.oracle.Outcome;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -292,9 +294,15 @@ final class RecordingClient {
 
     /** Repeats a request until it succeeds. */
     <T> T retryCall(Supplier<Call<T>> sendRequest) {
+        return retryCallUntil(sendRequest, Call::isSuccessful).getResult();
+    }
+
+    /** Repeats a request until isFinal accepts its call, and returns that call. */
+    @CanIgnoreReturnValue
+    <T> Call<T> retryCallUntil(Supplier<Call<T>> sendRequest, Predicate<Call<T>> isFinal) {
         long deadlineNanos = cluster.getScheduler().getNanoTime() + RETRY_TIMEOUT.toNanos();
         Call<T> call = waitForCall(sendRequest.get());
-        while (!call.isSuccessful()) {
+        while (!isFinal.test(call)) {
             if (cluster.getScheduler().getNanoTime() > deadlineNanos) {
                 throw new ViolationError("no progress: retries failed for %s, last %s with %s%n%s"
                         .formatted(RETRY_TIMEOUT, call, call.describeFailure(), cluster.describeServers()));
@@ -302,7 +310,7 @@ final class RecordingClient {
             cluster.getScheduler().runFor(RETRY_INTERVAL);
             call = waitForCall(sendRequest.get());
         }
-        return call.getResult();
+        return call;
     }
 
     History createHistory() {
