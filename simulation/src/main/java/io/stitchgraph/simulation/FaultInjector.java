@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A disk is damaged or destroyed only if every server has been ready since the last damage, and only with three
  *       or more replicas. Until a disk with latent damage has been scrubbed, later damage hits that same disk.
- *   <li>While a destroyed server is still in the placement, no other loses power unless five servers remain: a root
- *       group of three with one replica gone and one unverified waits for the operator.
+ *   <li>While a destroyed server is still in the placement, no other loses power unless the root has five voters
+ *       and five servers remain: a root group of three with one replica gone and one unverified waits for the operator.
  * </ul>
  */
 final class FaultInjector {
@@ -243,8 +243,7 @@ final class FaultInjector {
         }
         return switch (fault) {
             case POWER_LOSS, CLUSTER_POWER_LOSS -> !operator.isReplacingServer() || canRootOutlastPowerLoss;
-            case POWER_LOSS_BESIDE_DESTROYED_SERVER ->
-                serverIds.size() > ROOT_REPLICA_COUNT && operator.isIdle() && cluster.isReady();
+            case POWER_LOSS_BESIDE_DESTROYED_SERVER -> operator.isIdle() && cluster.isReady() && hasRootRedundancy();
             case LONG_OUTAGE -> !processFaults.isRestarting(serverId);
             case REBOOT_BESIDE_DEAD_SERVER ->
                 serverIds.size() >= REPLICA_COUNT && !processFaults.isRestarting(serverId);
@@ -259,6 +258,15 @@ final class FaultInjector {
             case DESTROYED_SERVER -> operator.isIdle() && cluster.isReady();
             default -> true;
         };
+    }
+
+    /**
+     * Returns whether the root of a ready cluster has five voters, and keeps them without one server. It gets them some
+     * time after the servers have been added.
+     */
+    private boolean hasRootRedundancy() {
+        return cluster.getServerIds().size() > ROOT_REPLICA_COUNT
+                && cluster.getStatuses().getFirst().root().replicas().size() >= ROOT_REPLICA_COUNT;
     }
 
     private void injectFault(Fault fault, SimulatedServer server) {
@@ -356,7 +364,7 @@ final class FaultInjector {
                         drawElement(random, cluster.getServerIds()));
             }
             case DESTROYED_SERVER -> {
-                canRootOutlastPowerLoss = cluster.getServerIds().size() > ROOT_REPLICA_COUNT;
+                canRootOutlastPowerLoss = hasRootRedundancy();
                 // Cancels any power loss that is still waiting for a disk operation.
                 cluster.getServerIds()
                         .forEach(id -> cluster.getServer(id).getDisk().clearFaults());
