@@ -131,6 +131,63 @@ class BulkLoadTest {
         }
     }
 
+    /** Each worker has several windows of entries for the stalled shard, and they fit its share of the heap. */
+    @Test
+    void sendsReverseEntriesToOtherShardsWhileOneIsStalled() {
+        scripted.cluster
+                .getServerIds()
+                .forEach(id -> scripted.getServer(id).getMemory().setMaxHeapBytes(4 << 20));
+        String type = "loaded:" + "x".repeat(100);
+        List<TextEdge> edges = createChain(type, 4_000);
+        int stalledShardId = 0;
+        int stalledLeaderId = scripted.getLeaderId(stalledShardId);
+        Set<String> sentTargets = new HashSet<>();
+        scripted.cluster.getNetwork().setFilter((_, _, frame) -> {
+            List<String> targets = listReverseEntryTargets(type, frame);
+            sentTargets.addAll(targets);
+            return targets.stream().noneMatch(key -> scripted.cluster.getShardId(key) == stalledShardId);
+        });
+        BulkLoader loader = startLoad(edges);
+        scripted.runFor(Duration.ofSeconds(5));
+
+        assertThat(loader.isEnded()).isFalse();
+        // A lost frame may also have had calls for the other shards of its receiver.
+        assertThat(edges.stream()
+                        .map(TextEdge::target)
+                        .filter(key -> !scripted.getReplicaIds(scripted.cluster.getShardId(key))
+                                .contains(stalledLeaderId)))
+                .hasSizeGreaterThan(500)
+                .allMatch(sentTargets::contains);
+        scripted.cluster.getNetwork().setFilter((_, _, _) -> true);
+        assertThat(waitForEnd(loader).state()).isEqualTo(OperationRecord.State.DONE);
+        scripted.recoverAndAudit();
+    }
+
+    /** The followers of one shard do not receive its reverse entries for several retry intervals. */
+    @Test
+    void probesForOverdueReverseEntriesWithoutRepeatingThem() {
+        String type = "loaded:" + "x".repeat(100);
+        int leaderId = scripted.getLeaderId(0);
+        List<String> deliveredTargets = new ArrayList<>();
+        scripted.cluster.getNetwork().setFilter((senderId, receiverId, frame) -> {
+            List<String> targets = listReverseEntryTargets(type, frame).stream()
+                    .filter(key -> scripted.cluster.getShardId(key) == 0)
+                    .toList();
+            if (receiverId == leaderId) {
+                deliveredTargets.addAll(targets);
+            }
+            return targets.isEmpty() || senderId != leaderId;
+        });
+        BulkLoader loader = startLoad(createChain(type, 600));
+        scripted.cluster.waitUntil("reverse entries arrive", LOAD_TIMEOUT, () -> !deliveredTargets.isEmpty());
+        scripted.runFor(Duration.ofMillis(500));
+
+        assertThat(loader.isEnded()).isFalse();
+        assertThat(deliveredTargets).hasSizeGreaterThan(50).doesNotHaveDuplicates();
+        scripted.cluster.getNetwork().setFilter((_, _, _) -> true);
+        assertThat(waitForEnd(loader).state()).isEqualTo(OperationRecord.State.DONE);
+    }
+
     /** The servers include the coordinator and the root's leader. The lost frames keep the attempt labeling. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4})
@@ -518,6 +575,15 @@ class BulkLoadTest {
         scripted.runFor(Duration.ofSeconds(1));
         return requireNonNull(
                 scripted.cluster.getStatuses().get(serverId).gauges().get("label_index_bytes"));
+    }
+
+    /** Returns the targets of the edges of {@link #createChain} whose reverse entries are in frame. */
+    private static List<String> listReverseEntryTargets(String type, byte[] frame) {
+        return Pattern.compile("(?s):(\\d+).\\xFFlink")
+                .matcher(new String(frame, ISO_8859_1))
+                .results()
+                .map(match -> type + ":" + (Integer.parseInt(match.group(1)) + 1))
+                .toList();
     }
 
     private BulkLoader startLoad(List<TextEdge> edges) {

@@ -27,11 +27,17 @@ public record ServerContext(
         long[] counters,
         int loopIndex,
         int gatewayCount) {
-    /** One millisecond. All durations in the protocol are in nanoseconds. */
     private static final int MIN_STAGE_ENTRY_BYTES = 128 << 10;
 
     private static final int STAGE_ENTRIES_PER_QUEUE = 64;
 
+    /** A stage queue may take this fraction of what the shard's writes may, so that many loaders rarely fill it. */
+    private static final int STAGE_QUEUE_DIVISOR = 4;
+
+    /** The stage queues of all shards of a server take at most this fraction of the heap, and one more record each. */
+    private static final int STAGE_HEAP_DIVISOR = 16;
+
+    /** One millisecond. All durations in the protocol are in nanoseconds. */
     public static final long MILLISECOND = 1_000_000;
 
     /** A power of two. */
@@ -74,6 +80,15 @@ public record ServerContext(
     /** Returns the bound on each queue of a replica. */
     public long getMaxQueueBytes() {
         return platform.memory().getBudget().getReplicaQueueBytes();
+    }
+
+    /** Returns the bound on the stage records that wait at a shard's leader. */
+    public long getStageQueueBytes() {
+        return Math.min(
+                getMaxQueueBytes() / STAGE_QUEUE_DIVISOR,
+                platform.memory().getMaxHeapBytes()
+                        / STAGE_HEAP_DIVISOR
+                        / Math.max(1, view.getLocalShardIds().size()));
     }
 
     /**

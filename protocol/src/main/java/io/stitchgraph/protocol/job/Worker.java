@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class Worker {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
     private static final int INDEXES_PER_TASK = 16 << 10;
+    private static final int MAX_BUFFER_BYTES = 4 << 20;
 
     /** While the cluster serves checks, the slices of all workers take 1 part in this many of the event loop. */
     private static final int LOOP_SHARE_DIVISOR = 5;
@@ -48,7 +49,7 @@ public final class Worker {
     private final WorkerGroup group;
     private final int workerId;
     private final int blockBytes;
-    private final int bufferBytes;
+    private final long heapShareBytes;
     private final EventLoop loop;
     private final Executor executor;
     private final Executor secondExecutor;
@@ -65,12 +66,12 @@ public final class Worker {
     private @Nullable Consumer<long[][]> onValues;
     private int step;
 
-    Worker(JobHost host, WorkerGroup group, int workerId, int blockBytes, int bufferBytes) {
+    Worker(JobHost host, WorkerGroup group, int workerId, int blockBytes, long heapShareBytes) {
         this.host = host;
         this.group = group;
         this.workerId = workerId;
         this.blockBytes = blockBytes;
-        this.bufferBytes = bufferBytes;
+        this.heapShareBytes = heapShareBytes;
         loop = host.getPlatform().loop();
         executor = loop.createWorker(EventLoop.WorkerKind.BATCH);
         secondExecutor = loop.createWorker(EventLoop.WorkerKind.BATCH);
@@ -105,7 +106,17 @@ public final class Worker {
      * time, so nothing on the heap may be bounded only by a constant, or by a count of keys.
      */
     public int getBufferBytes() {
-        return bufferBytes;
+        return (int) Math.min(heapShareBytes, MAX_BUFFER_BYTES);
+    }
+
+    /** Like {@link #getBufferBytes} without its constant upper bound, for a buffer that all shards share. */
+    public long getHeapShareBytes() {
+        return heapShareBytes;
+    }
+
+    /** Thread-safe. */
+    public long getNanoTime() {
+        return loop.getNanoTime();
     }
 
     public JobMemory getMemory() {

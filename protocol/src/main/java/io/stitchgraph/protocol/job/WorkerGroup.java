@@ -31,7 +31,6 @@ final class WorkerGroup {
     private static final int BUFFER_HEAP_DIVISOR = 32;
 
     private static final int MIN_BUFFER_BYTES = 1 << 10;
-    private static final int MAX_BUFFER_BYTES = 4 << 20;
 
     private final JobHost host;
     private final long jobId;
@@ -62,15 +61,14 @@ final class WorkerGroup {
                 host.getPlatform().memory().getMaxHeapBytes() / HEAP_DIVISOR / pairCount,
                 MIN_BLOCK_BYTES,
                 MAX_BLOCK_BYTES);
-        int bufferBytes = Math.clamp(
+        long heapShareBytes = Math.max(
                 host.getPlatform().memory().getMaxHeapBytes()
                         / BUFFER_HEAP_DIVISOR
                         / workerCounts.getOrDefault(host.getServerId(), 1),
-                MIN_BUFFER_BYTES,
-                MAX_BUFFER_BYTES);
+                MIN_BUFFER_BYTES);
         for (int workerId = 0; workerId < assignments.size(); workerId++) {
             if (getServerId(workerId) == host.getServerId()) {
-                workers.put(workerId, new Worker(host, this, workerId, blockBytes, bufferBytes));
+                workers.put(workerId, new Worker(host, this, workerId, blockBytes, heapShareBytes));
             }
         }
         workers.values()

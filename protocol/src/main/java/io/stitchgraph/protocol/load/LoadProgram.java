@@ -45,14 +45,18 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One shard's worker of a {@link BulkLoadJob}. Its progress restarts with each {@link LoadCommand}. */
 final class LoadProgram implements JobProgram {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LoadProgram.class);
     private static final long BLOCKS_TIMEOUT_MILLIS = 10_000;
 
     private final LongSupplier spareReplicaBytes;
     private final Worker worker;
     private final long operationId;
+    private final long stageQueueBytes;
     private final ReverseProgress reverseProgress;
     private final Partitioner partitioner;
     private final StageCalls stageCalls;
@@ -96,6 +100,7 @@ final class LoadProgram implements JobProgram {
         this.reverseProgress = reverseProgress;
         operationId = reverseProgress.getOperationId();
         partitioner = context.partitioner();
+        stageQueueBytes = context.getStageQueueBytes();
         labeler = new GraphLabeler(worker, partitioner);
         keys = labeler.getKeys();
         forest = new GroupForest(worker, context.settings().heavyThreshold());
@@ -149,12 +154,19 @@ final class LoadProgram implements JobProgram {
                             worker,
                             stageCalls,
                             partitioner,
+                            stageQueueBytes,
                             reverseProgress,
                             edges.openCursor(0, 1, worker.getBufferBytes()),
                             reportShare.apply(0),
                             finishPart)
                     .sendEntries();
+            long startNanos = worker.getNanoTime();
             labeler.labelEdges(openCursor, reportShare.apply(1), () -> {
+                LOGGER.info(
+                        "Labeled the load's edges: shardId={} edgeCount={} elapsedMillis={}",
+                        worker.getShardId(),
+                        labeler.getEdgeCount(),
+                        (worker.getNanoTime() - startNanos) / ServerContext.MILLISECOND);
                 reportShare.apply(1).accept(1);
                 finishPart.run();
             });

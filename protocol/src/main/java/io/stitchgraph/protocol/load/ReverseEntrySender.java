@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.load;
 
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.Callback;
@@ -12,17 +14,45 @@ import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.storage.edge.EdgeCursor;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends the reverse entries of one shard's edges of a load to the stages of their targets' shards, so that the load's
- * commit makes both directions readable. It uses no barrier, and so can run beside the labeling. Each destination has
- * calls in flight while the next is filled, and those of all destinations fit the worker's buffer. Owned by the worker's thread.
+ * commit makes both directions readable. It uses no barrier, and so can run beside the labeling. Owned by the worker's thread.
+ *
+ * <p>Each destination has a window of calls in flight, and the windows of all workers together fit its leader's queue. Further
+ * batches wait here, within one budget for all destinations. So a slow destination stops the reading only once it has
+ * used up that budget. journal/long-loads.md has the measurements.
  */
 final class ReverseEntrySender {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReverseEntrySender.class);
     private static final int MIN_CALL_BYTES = 256;
+    private static final long LOG_PERIOD_NANOS = 20_000 * MILLISECOND;
+
+    /** The records of one call. */
+    private record Batch(Bytes records, long firstEdgeIndex) {}
+
+    private static final class Destination {
+        final int shardId;
+        final ByteWriter openRecords = new ByteWriter();
+        final ArrayDeque<Batch> queuedBatches = new ArrayDeque<>();
+
+        /** The index of the first edge in openRecords. */
+        long firstEdgeIndex;
+
+        int callCount;
+
+        Destination(int shardId) {
+            this.shardId = shardId;
+        }
+    }
 
     private final Worker worker;
     private final StageCalls calls;
@@ -33,28 +63,29 @@ final class ReverseEntrySender {
     private final DoubleConsumer onProgress;
     private final Runnable onDone;
     private final int callBytes;
-    private final ByteWriter[] recordsByShard;
-    private final int maxCallCount;
-    private final int[] callCountsByShard;
+    private final long maxCallCount;
+    private final List<Destination> destinations;
+    private final long startNanos;
 
-    /** For each shard, the index of the first edge in its records. */
-    private final long[] firstEdgeIndexesByShard;
-
-    /** The index of the first edge of each call in flight, and of each shard's unsent records. */
+    /** The index of the first edge of each unacknowledged batch, and of each destination's open records. */
     private final LongSortedSet pendingEdgeIndexes = new LongRBTreeSet();
 
     private long readEdgeCount;
-    private int callCount;
 
-    /** The shard whose records are full while it has maxCallCount calls, or -1. No edge is read until one of those ends. */
-    private int blockingShardId = -1;
+    /** The size of the batches that are queued or in flight. */
+    private long pendingBytes;
 
+    private long acknowledgedBytes;
+    private long logNanos;
+    private boolean isPaused;
     private boolean hasReadAll;
 
+    /** @param stageQueueBytes the capacity of a leader's queue, which is assumed to be that of this server's */
     ReverseEntrySender(
             Worker worker,
             StageCalls calls,
             Partitioner partitioner,
+            long stageQueueBytes,
             ReverseProgress progress,
             EdgeCursor edges,
             DoubleConsumer onProgress,
@@ -67,13 +98,14 @@ final class ReverseEntrySender {
         this.edges = edges;
         this.onProgress = onProgress;
         this.onDone = onDone;
-        callBytes = Math.clamp(
-                worker.getBufferBytes() / partitioner.getShardCount(), MIN_CALL_BYTES, StageCalls.CALL_BYTES);
-        maxCallCount = Math.max(1, worker.getBufferBytes() / partitioner.getShardCount() / callBytes);
-        callCountsByShard = new int[partitioner.getShardCount()];
-        firstEdgeIndexesByShard = new long[partitioner.getShardCount()];
-        recordsByShard = new ByteWriter[partitioner.getShardCount()];
-        Arrays.setAll(recordsByShard, _ -> new ByteWriter());
+        long windowBytes = Math.min(stageQueueBytes * 3 / 4, worker.getHeapShareBytes()) / partitioner.getShardCount();
+        callBytes = Math.clamp(windowBytes, MIN_CALL_BYTES, StageCalls.CALL_BYTES);
+        maxCallCount = Math.max(1, windowBytes / callBytes);
+        destinations = IntStream.range(0, partitioner.getShardCount())
+                .mapToObj(Destination::new)
+                .toList();
+        startNanos = worker.getNanoTime();
+        logNanos = startNanos;
     }
 
     /** Runs onDone once all entries are durable. */
@@ -82,84 +114,114 @@ final class ReverseEntrySender {
     }
 
     private boolean readSlice() {
-        for (int count = 0; count < Exchange.SLICE_SIZE; count++) {
+        for (int count = 0; count < Exchange.SLICE_SIZE && !isPaused; count++) {
             if (skippedEdgeCount == ReverseProgress.ALL_EDGES || !edges.advanceEdge()) {
                 hasReadAll = true;
                 onProgress.accept(1);
-                IntStream.range(0, recordsByShard.length).forEach(this::sendRecords);
+                destinations.forEach(this::sealBatch);
                 finishIfIdle();
                 return false;
             }
             long edgeIndex = readEdgeCount++;
-            if (edgeIndex >= skippedEdgeCount && !edges.isSelfLoop() && !addEntry(edgeIndex)) {
-                return false;
+            if (edgeIndex >= skippedEdgeCount && !edges.isSelfLoop()) {
+                addEntry(edgeIndex);
             }
         }
-        return true;
+        return !isPaused;
     }
 
-    /** Returns false if reading must wait. */
-    private boolean addEntry(long edgeIndex) {
-        int shardId = partitioner.getShard(
-                partitioner.hashKey(edges.getArray(), edges.getTargetOffset(), edges.getTargetLength()));
-        if (recordsByShard[shardId].getLength() == 0) {
-            firstEdgeIndexesByShard[shardId] = edgeIndex;
+    private void addEntry(long edgeIndex) {
+        Destination destination = destinations.get(partitioner.getShard(
+                partitioner.hashKey(edges.getArray(), edges.getTargetOffset(), edges.getTargetLength())));
+        if (destination.openRecords.getLength() == 0) {
+            destination.firstEdgeIndex = edgeIndex;
             pendingEdgeIndexes.add(edgeIndex);
         }
-        edges.writeReverseRecord(recordsByShard[shardId]);
-        if (recordsByShard[shardId].getLength() >= callBytes) {
+        edges.writeReverseRecord(destination.openRecords);
+        if (destination.openRecords.getLength() >= callBytes) {
             // Edges are in the order of their sources' hashes.
             long sourceHash = partitioner.hashKey(edges.getArray(), edges.getSourceOffset(), edges.getSourceLength());
             onProgress.accept(0.5 + sourceHash / 0x1p64);
-            blockingShardId = callCountsByShard[shardId] == maxCallCount ? shardId : -1;
-            sendRecords(shardId);
+            sealBatch(destination);
+            isPaused = pendingBytes >= worker.getHeapShareBytes();
         }
-        return blockingShardId < 0;
     }
 
-    private void sendRecords(int shardId) {
-        if (callCountsByShard[shardId] == maxCallCount || recordsByShard[shardId].getLength() == 0) {
+    private void sealBatch(Destination destination) {
+        if (destination.openRecords.getLength() > 0) {
+            Bytes records = Bytes.wrap(destination.openRecords.toByteArray());
+            destination.openRecords.truncate(0);
+            destination.queuedBatches.add(new Batch(records, destination.firstEdgeIndex));
+            pendingBytes += records.length();
+            sendNextBatch(destination);
+        }
+    }
+
+    private void sendNextBatch(Destination destination) {
+        if (destination.callCount == maxCallCount || destination.queuedBatches.isEmpty()) {
             return;
         }
-        Bytes records = Bytes.wrap(recordsByShard[shardId].toByteArray());
-        recordsByShard[shardId].truncate(0);
-        long firstEdgeIndex = firstEdgeIndexesByShard[shardId];
-        callCountsByShard[shardId]++;
-        callCount++;
+        Batch batch = destination.queuedBatches.remove();
+        destination.callCount++;
         worker.<Boolean>sendOnLoop(
-                records.length(),
+                batch.records().length(),
                 onResult -> calls.appendReverseEntries(
                         progress.getOperationId(),
-                        shardId,
-                        records,
+                        destination.shardId,
+                        batch.records(),
                         worker::isClosed,
                         Callback.create(
                                 onResult, (_, message) -> worker.failJob(JobFailure.Cause.UNAVAILABLE, message))),
-                isStaged -> handleResult(shardId, firstEdgeIndex, isStaged));
+                isStaged -> handleResult(destination, batch, isStaged));
     }
 
-    private void handleResult(int shardId, long firstEdgeIndex, boolean isStaged) {
+    private void handleResult(Destination destination, Batch batch, boolean isStaged) {
         if (!isStaged) {
-            throw new JobException(JobFailure.Cause.UNAVAILABLE, "the load is not sealed on shardId=" + shardId);
+            throw new JobException(
+                    JobFailure.Cause.UNAVAILABLE, "the load is not sealed on shardId=" + destination.shardId);
         }
-        pendingEdgeIndexes.remove(firstEdgeIndex);
+        pendingEdgeIndexes.remove(batch.firstEdgeIndex());
         progress.raiseEdgeCount(pendingEdgeIndexes.isEmpty() ? readEdgeCount : pendingEdgeIndexes.firstLong());
-        callCountsByShard[shardId]--;
-        callCount--;
+        pendingBytes -= batch.records().length();
+        acknowledgedBytes += batch.records().length();
+        destination.callCount--;
+        sendNextBatch(destination);
+        if (worker.getNanoTime() - logNanos >= LOG_PERIOD_NANOS) {
+            logProgress();
+        }
         if (hasReadAll) {
-            sendRecords(shardId);
             finishIfIdle();
-        } else if (shardId == blockingShardId) {
-            blockingShardId = -1;
-            sendRecords(shardId);
+        } else if (isPaused && pendingBytes < worker.getHeapShareBytes()) {
+            isPaused = false;
             sendEntries();
         }
     }
 
     private void finishIfIdle() {
-        if (callCount == 0) {
+        if (pendingBytes == 0) {
             progress.raiseEdgeCount(ReverseProgress.ALL_EDGES);
+            LOGGER.info(
+                    "Staged the reverse entries: shardId={} acknowledgedBytes={} elapsedMillis={}",
+                    worker.getShardId(),
+                    acknowledgedBytes,
+                    (worker.getNanoTime() - startNanos) / MILLISECOND);
             onDone.run();
         }
+    }
+
+    private void logProgress() {
+        logNanos = worker.getNanoTime();
+        Destination slowest =
+                Collections.max(destinations, Comparator.comparingInt(destination -> destination.queuedBatches.size()));
+        LOGGER.info(
+                "Staging the reverse entries: shardId={} readEdgeCount={} acknowledgedBytes={} pendingBytes={}"
+                        + " maxPendingBytes={} slowestShardId={} slowestQueuedBytes={}",
+                worker.getShardId(),
+                readEdgeCount,
+                acknowledgedBytes,
+                pendingBytes,
+                worker.getHeapShareBytes(),
+                slowest.shardId,
+                (long) slowest.queuedBatches.size() * callBytes);
     }
 }

@@ -187,7 +187,10 @@ public final class Dispatcher implements GroupCaller {
     }
 
     private static boolean hasEdges(GroupRequest groupRequest) {
-        return groupRequest instanceof GroupRequest.Append || groupRequest instanceof Shipment;
+        return groupRequest instanceof GroupRequest.Append
+                || groupRequest instanceof Shipment
+                || groupRequest instanceof StageRequest.AppendEdges
+                || groupRequest instanceof StageRequest.AppendReverseEntries;
     }
 
     private static String describeGroup(int groupId) {
@@ -244,7 +247,7 @@ public final class Dispatcher implements GroupCaller {
     }
 
     /**
-     * A retry of an append or a shipment is a probe, unless it goes to a new leader. Copies of the edges on a timer would
+     * A retry of a call with edges is a probe, unless it goes to a new leader. Copies of the edges on a timer would
      * make a slow leader slower, until no write completes (journal/bugs/append-retries-stall-cluster.md).
      */
     private void sendAttempt(Pending pending, int targetId) {

@@ -74,7 +74,7 @@ public final class HedgePolicy {
         return computeSlowNanos(groupRequest);
     }
 
-    /** Returns after how long an unanswered operation is slow. Each attempt carries the whole payload of a stage record. */
+    /** Returns after how long an unanswered operation is slow. A stage record waits in a queue of such records. */
     static long computeSlowNanos(GroupRequest groupRequest) {
         return SLOW_OPERATION_NANOS
                 + (groupRequest instanceof StageRequest.ShardRecord record

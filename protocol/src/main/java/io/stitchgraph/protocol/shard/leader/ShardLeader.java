@@ -184,7 +184,9 @@ public final class ShardLeader {
     }
 
     public void handleProbe(Caller caller, GroupRequest.Probe probe) {
-        if (admitCall(caller)) {
+        if (stages.containsCall(caller)) {
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        } else if (admitCall(caller)) {
             caller.sendStatus(CallResponse.Status.UNKNOWN_CALL, probe.probeNumber());
         }
     }

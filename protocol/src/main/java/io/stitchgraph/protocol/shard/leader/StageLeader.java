@@ -33,17 +33,12 @@ import org.jspecify.annotations.Nullable;
  * Logs the stage records of a shard's leader for one term: the calls of bulk loads and of the backfill, and the commits and drops that
  * follow from the root's decisions. Owned by the event loop.
  *
- * <p>Stage entries are small beside checks, and only one is in flight, so a payment shares the disk and the network with at most one.
+ * <p>Beside checks, stage entries are small and only one is in flight, so a payment shares the disk and the network with at most one.
  * The root learns only their positions, from reports that make no version. A call is answered once the root's cut
  * includes it, so whatever keeps a shard from continuing without an acknowledged write protects it too.
  */
 public final class StageLeader {
-    /** The queue may take this fraction of what the shard's writes may, so that many loaders rarely fill it. */
-    private static final int QUEUE_DIVISOR = 4;
-
-    /** The queues of all shards of a server take at most this fraction of the heap, and one more record each. */
-    private static final int HEAP_DIVISOR = 16;
-
+    private static final int MAX_ENTRIES_IN_FLIGHT = 2;
     private static final int RECORD_OVERHEAD_BYTES = 64;
     private static final long MAX_EDGE_BACKLOG_BYTES = 96 << 20;
     /** Above the size of a flush, and below the backlog that refuses writes. */
@@ -77,7 +72,7 @@ public final class StageLeader {
 
     // A call moves through these in order.
     private final ArrayDeque<Pending> queue = new ArrayDeque<>();
-    private final List<Pending> inFlight = new ArrayList<>();
+    private final ArrayDeque<List<Pending>> entriesInFlight = new ArrayDeque<>();
     private final ArrayDeque<Answer> answers = new ArrayDeque<>();
 
     private long queuedBytes;
@@ -92,10 +87,7 @@ public final class StageLeader {
         this.follower = follower;
         stages = log.getStages();
         term = replica.getTerm();
-        int replicaCount = context.view().getLocalShardIds().size();
-        maxQueuedBytes = Math.min(
-                context.getMaxQueueBytes() / QUEUE_DIVISOR,
-                context.platform().memory().getMaxHeapBytes() / HEAP_DIVISOR / Math.max(1, replicaCount));
+        maxQueuedBytes = context.getStageQueueBytes();
         appendTask = new CoalescingTask(context, this::appendEntry);
         superviseTask = new CoalescingTask(context, this::resolveStages);
         superviseTask.runSoon();
@@ -128,6 +120,10 @@ public final class StageLeader {
         }
     }
 
+    boolean containsCall(Caller caller) {
+        return callers.contains(caller);
+    }
+
     public void handleProgress(int serverId, ReplicaMessage.StageProgress progress) {
         progressByServer.put(serverId, new Progress(progress, context.getNanoTime()));
     }
@@ -143,16 +139,15 @@ public final class StageLeader {
         superviseTask.runSoon();
     }
 
-    /** Called after the log has applied the entry in flight. */
+    /** Called after the log has applied the oldest entry in flight. */
     void handleCommitted(long index) {
-        for (Pending pending : inFlight) {
+        for (Pending pending : entriesInFlight.removeFirst()) {
             if (pending.caller() != null) {
                 answers.addLast(createAnswer(pending.caller(), pending.record(), index));
             } else {
                 pending.onApplied().run();
             }
         }
-        inFlight.clear();
         appendTask.runSoon();
     }
 
@@ -216,7 +211,7 @@ public final class StageLeader {
     }
 
     private void appendEntry() {
-        if (queue.isEmpty() || !inFlight.isEmpty() || replica.getTerm() != term) {
+        if (queue.isEmpty() || !canAddEntry() || replica.getTerm() != term) {
             return;
         }
         boolean hasBacklog = log.getEdgeStore().getStageBacklogBytes() > MAX_EDGE_BACKLOG_BYTES
@@ -239,8 +234,21 @@ public final class StageLeader {
             appendTask.runWithin(RETRY_NANOS);
             return;
         }
-        records.forEach(_ -> inFlight.add(queue.removeFirst()));
+        List<Pending> entry = new ArrayList<>();
+        records.forEach(_ -> entry.add(queue.removeFirst()));
+        entriesInFlight.addLast(entry);
         queuedBytes -= byteCount;
+        if (!queue.isEmpty() && canAddEntry()) {
+            appendTask.runSoon();
+        }
+    }
+
+    /** Only a full entry follows one that is in flight, so that pipelining adds no syncs. */
+    private boolean canAddEntry() {
+        return entriesInFlight.isEmpty()
+                || (entriesInFlight.size() < MAX_ENTRIES_IN_FLIGHT
+                        && queuedBytes >= context.getStageEntryBytes()
+                        && !context.view().hasChecks());
     }
 
     private StageRequest.CheckChunks.Coverage computeCoverage(StageRequest.CheckChunks check) {
