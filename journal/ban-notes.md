@@ -16,3 +16,9 @@ and that no ban write of this key up to there lacks its assignment. That is near
 **Cost.** A search that finds a ban makes one more call. A round of bans reads all notes of its keys, so a key with very many changes slows its shard's bans. Neither was measured.
 
 **Import.** A request has one reason, and a list can have another reference in each row. The importer groups rows by their texts and sends 128 requests at a time, which share the leader's rounds.
+
+**Copies.** At first a restore and a standby recorded their own token and time, because a cluster should state only what it has verified. That lost who had banned a node, and when, exactly when the
+original cluster was gone. A request can now state the original time and name, and the note keeps the verified name beside them as `importedBy`, so a writer cannot pass its ban off as another token's.
+
+An export gets the times from the root, in one call for each chunk. Storing a time in each note would have needed a note for every ban, and a second clock. The root raises the time of a recent version
+until its 100 ms interval ends, so two pinned exports could differ. Bans therefore show the end of the interval. A full export without the root omits the times instead of failing, and an increment fails.

@@ -1,5 +1,6 @@
 package io.stitchgraph.client;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** A ban, or the removal of one, that took effect at version. It may also be a ban of a banned node, with another reason or reference. */
@@ -9,14 +10,15 @@ public record BanChange(
         long version,
         @Nullable String reason,
         @Nullable String reference,
-        @Nullable String tokenName)
+        @Nullable String tokenName,
+        @Nullable Instant time)
         implements ExportRecord {
     public BanChange(String node, boolean banned, long version) {
-        this(node, banned, version, null, null, null);
+        this(node, banned, version, null, null, null, null);
     }
 
-    /** Returns the options with which another cluster records the same reason and reference. */
+    /** Returns the options with which another cluster records the same reason, reference, token name and time. */
     public BanOptions toOptions() {
-        return new BanOptions(reason, reference, null);
+        return new BanOptions(reason, reference, null, time, tokenName);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param reason why, in up to 256 bytes without control characters
  * @param reference an id such as that of a case, with the same limits
  * @param idempotencyKey calls with the same one and the same basedOnVersion count as one request. Without it, each call is a new request.
+ * @param originalTime for a copy of another cluster's change, the time that the history shows in place of this call's
+ * @param originalTokenName the same for the token's name. With either, the history has this call's token as importedBy.
  */
 public record BanOptions(
         @Nullable String reason,
         @Nullable String reference,
-        @Nullable String idempotencyKey) {
+        @Nullable String idempotencyKey,
+        @Nullable Instant originalTime,
+        @Nullable String originalTokenName) {
     public static final BanOptions NONE = new BanOptions(null, null, null);
 
     /** The limit of reason and of reference, in UTF-8. */
@@ -28,16 +33,20 @@ public record BanOptions(
         }
     }
 
+    public BanOptions(@Nullable String reason, @Nullable String reference, @Nullable String idempotencyKey) {
+        this(reason, reference, idempotencyKey, null, null);
+    }
+
     public BanOptions withReason(@Nullable String newReason) {
-        return new BanOptions(newReason, reference, idempotencyKey);
+        return new BanOptions(newReason, reference, idempotencyKey, originalTime, originalTokenName);
     }
 
     public BanOptions withReference(@Nullable String newReference) {
-        return new BanOptions(reason, newReference, idempotencyKey);
+        return new BanOptions(reason, newReference, idempotencyKey, originalTime, originalTokenName);
     }
 
     public BanOptions withIdempotencyKey(@Nullable String newIdempotencyKey) {
-        return new BanOptions(reason, reference, newIdempotencyKey);
+        return new BanOptions(reason, reference, newIdempotencyKey, originalTime, originalTokenName);
     }
 
     /** Makes free text a valid reason or reference: control characters become spaces, and a long text is cut. Blank text gives null. */

@@ -206,6 +206,8 @@ final class Operations {
         public boolean isStreamable() {
             return !allowPlaceholders
                     && basedOnVersion >= 0
+                    && options.originalTime() == null
+                    && options.originalTokenName() == null
                     && (options.reason() == null || isEncodable(options.reason()))
                     && (options.reference() == null || isEncodable(options.reference()))
                     && nodes.size() <= MAX_STREAMED_ITEMS

@@ -81,6 +81,12 @@ final class RequestEncoder {
             if (options.reference() != null) {
                 json.writeStringField("reference", options.reference());
             }
+            if (options.originalTime() != null) {
+                json.writeStringField("originalTime", options.originalTime().toString());
+            }
+            if (options.originalTokenName() != null) {
+                json.writeStringField("originalTokenName", options.originalTokenName());
+            }
         });
     }
 

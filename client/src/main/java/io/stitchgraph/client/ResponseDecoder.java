@@ -126,7 +126,8 @@ final class ResponseDecoder {
                         json.getLong("version"),
                         json.findString("reason"),
                         json.findString("reference"),
-                        json.findString("tokenName"))
+                        json.findString("tokenName"),
+                        json.hasValue("time") ? json.getTime("time") : null)
                 : decodeEdge(json);
     }
 

@@ -3,21 +3,42 @@ package io.stitchgraph.core;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 
-/** Why and by whom a node was banned or unbanned. An absent field is empty. */
-public record BanNote(String reason, String reference, String tokenName) {
+/**
+ * Why and by whom a node was banned or unbanned. An absent text is empty.
+ *
+ * @param originalMillis for a change that was copied from another cluster, its time there, or else {@link #NO_TIME}
+ * @param importedBy the name of the token that has copied the change. Only this name is then verified, and not tokenName.
+ */
+public record BanNote(String reason, String reference, String tokenName, long originalMillis, String importedBy) {
+    public static final long NO_TIME = 0;
     public static final BanNote NONE = new BanNote("", "", "");
 
     /** The limit of reason and of reference, in UTF-8. */
     public static final int MAX_TEXT_BYTES = 256;
 
+    public BanNote(String reason, String reference, String tokenName) {
+        this(reason, reference, tokenName, NO_TIME, "");
+    }
+
     public static BanNote decode(ByteReader reader) {
-        return reader.readBoolean() ? new BanNote(reader.readString(), reader.readString(), reader.readString()) : NONE;
+        return reader.readBoolean()
+                ? new BanNote(
+                        reader.readString(),
+                        reader.readString(),
+                        reader.readString(),
+                        reader.readVarint(),
+                        reader.readString())
+                : NONE;
     }
 
     public void encode(ByteWriter writer) {
         writer.writeBoolean(!equals(NONE));
         if (!equals(NONE)) {
-            writer.writeString(reason).writeString(reference).writeString(tokenName);
+            writer.writeString(reason)
+                    .writeString(reference)
+                    .writeString(tokenName)
+                    .writeVarint(originalMillis)
+                    .writeString(importedBy);
         }
     }
 
@@ -26,13 +47,17 @@ public record BanNote(String reason, String reference, String tokenName) {
         return !hasSameText(NONE) && !hasSameText(current);
     }
 
-    /** Compares reason and reference, and ignores tokenName. */
-    public boolean hasSameText(BanNote other) {
+    /** Returns whether both notes describe the same original change, whichever token has copied it. */
+    public boolean hasSameOriginal(BanNote other) {
+        return hasSameText(other) && tokenName.equals(other.tokenName) && originalMillis == other.originalMillis;
+    }
+
+    private boolean hasSameText(BanNote other) {
         return reason.equals(other.reason) && reference.equals(other.reference);
     }
 
     /** Returns an upper bound of the encoded size. */
     public int estimateByteCount() {
-        return 7 + 3 * (reason.length() + reference.length() + tokenName.length());
+        return 19 + 3 * (reason.length() + reference.length() + tokenName.length() + importedBy.length());
     }
 }

@@ -1222,6 +1222,8 @@ components:
         banned: { type: boolean }
         reason: { $ref: "#/components/schemas/BanText" }
         reference: { $ref: "#/components/schemas/BanText" }
+        originalTime: { type: string, format: date-time, description: The time of the other cluster's change that this request copies. }
+        originalTokenName: { type: string, maxLength: 256, description: The tokenName of that change. }
         basedOnVersion:
           $ref: "#/components/schemas/Version"
           description: >-
@@ -1301,6 +1303,9 @@ components:
               reason: { $ref: "#/components/schemas/BanText" }
               reference: { $ref: "#/components/schemas/BanText" }
               tokenName: { type: string }
+              importedBy:
+                type: string
+                description: The name of the token that has copied this change from another cluster, whose time and tokenName it has.
               version: { $ref: "#/components/schemas/Version" }
               banned: { type: boolean }
         nextCursor: { type: [string, "null"], description: Only null ends the listing. }
@@ -1393,6 +1398,7 @@ components:
         reason: { $ref: "#/components/schemas/BanText" }
         reference: { $ref: "#/components/schemas/BanText" }
         tokenName: { type: string }
+        time: { type: string, format: date-time, description: Absent in a salvage and while the root is unavailable. }
         node: { $ref: "#/components/schemas/Key" }
         banned: { type: boolean }
         version: { $ref: "#/components/schemas/Version" }

@@ -170,7 +170,8 @@ class FakeGraphService implements GraphService {
                         List.of(),
                         null,
                         List.of(key),
-                        List.of(new Edge(key, key, key))));
+                        List.of(new Edge(key, key, key)),
+                        List.of()));
     }
 
     @Override

@@ -20,9 +20,10 @@ public final class BansCommand extends NodeListingCommand {
         printListing(client.listBans(key, mode), "changes", BansCommand::formatEvent, (json, event) -> {
             json.writeStartObject();
             json.writeNumberField("version", event.version());
-            json.writeStringField("time", event.time().toString());
+            json.writeStringField("time", OutputOptions.formatTime(event.time()));
             json.writeBooleanField("banned", event.banned());
             OutputOptions.writeNoteFields(json, event.reason(), event.reference(), event.tokenName());
+            OutputOptions.writeOptionalField(json, "importedBy", event.importedBy());
             json.writeEndObject();
         });
     }
@@ -30,7 +31,7 @@ public final class BansCommand extends NodeListingCommand {
     private static String formatEvent(BanEvent event) {
         return Stream.of(
                         event.version(),
-                        event.time(),
+                        OutputOptions.formatTime(event.time()),
                         event.banned() ? "ban" : "unban",
                         event.reason(),
                         event.reference(),

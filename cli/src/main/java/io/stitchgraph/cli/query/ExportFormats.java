@@ -169,6 +169,9 @@ final class ExportFormats {
                 json.writeStringField("node", change.node());
                 json.writeBooleanField("banned", change.banned());
                 json.writeNumberField("version", change.version());
+                if (change.time() != null) {
+                    json.writeStringField("time", OutputOptions.formatTime(change.time()));
+                }
                 OutputOptions.writeNoteFields(json, change.reason(), change.reference(), change.tokenName());
             }
             case BareNode node -> {

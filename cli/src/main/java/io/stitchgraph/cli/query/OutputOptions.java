@@ -8,6 +8,10 @@ import io.stitchgraph.cli.Main;
 import io.stitchgraph.client.VersionedEdge;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -15,6 +19,9 @@ import picocli.CommandLine.Spec;
 
 /** The choice between text and JSON, and the command's standard output. Use it as a picocli mixin. */
 final class OutputOptions {
+    private static final DateTimeFormatter TIME_FORMAT =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
     /** A failed listing must leave invalid JSON behind, so closing a generator closes no arrays or objects. */
     static final JsonFactory JSON_FACTORY = new JsonFactoryBuilder()
             .rootValueSeparator("")
@@ -76,7 +83,7 @@ final class OutputOptions {
         writeOptionalField(json, "tokenName", tokenName);
     }
 
-    private static void writeOptionalField(JsonGenerator json, String name, @Nullable String text) throws IOException {
+    static void writeOptionalField(JsonGenerator json, String name, @Nullable String text) throws IOException {
         if (text != null) {
             json.writeStringField(name, text);
         }
@@ -87,5 +94,10 @@ final class OutputOptions {
         json.writeStringField("target", edge.target());
         json.writeStringField("type", edge.type());
         json.writeNumberField("version", edge.version());
+    }
+
+    /** Returns time as the API writes it, with three digits for the milliseconds. */
+    static String formatTime(Instant time) {
+        return TIME_FORMAT.format(time);
     }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.cli.cluster.TestPorts;
 import io.stitchgraph.client.BanEvent;
+import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.NearestBan;
@@ -100,6 +101,43 @@ class HistoryClusterIT extends RestoreTestBase {
         } finally {
             copy.delete();
         }
+    }
+
+    @Test
+    void keepsTimeAndTokenNameOfBansInRestoreAndIncrement() throws Exception {
+        var original = new BanOptions("chargeback", null, null, Instant.parse("2025-03-01T10:00:00Z"), "analysts");
+        client.changeBans(List.of("account:1"), true, original);
+        client.writeBans(List.of("account:2"), true);
+        long version = client.changeBans(List.of("account:3"), true, BanOptions.NONE.withReason("ring"))
+                .version();
+        String backup = directory.resolve("backup.jsonl").toString();
+        runSuccessfully(cluster, "export", "--output", backup, "--version=" + version);
+        LocalCluster copy = LocalCluster.start(directory.resolve("other"), 1, 2, TestPorts.reserveRange());
+        try (var copyClient = new StitchgraphClient(new ClientOptions(copy.getUrls()))) {
+            runSuccessfully(copy, "import", backup);
+            assertThat(readLastBans(copyClient)).isEqualTo(readLastBans(client)).startsWith(original);
+
+            // Only the time distinguishes this ban from the one that the copy has.
+            client.writeBans(List.of("account:3"), false);
+            client.changeBans(List.of("account:3"), true, BanOptions.NONE.withReason("ring"));
+            String increment = directory.resolve("increment.jsonl").toString();
+            runSuccessfully(cluster, "export", "--output", increment, "--after-version=" + version);
+            runSuccessfully(copy, "import", increment);
+            assertThat(readLastBans(copyClient)).isEqualTo(readLastBans(client));
+        } finally {
+            copy.delete();
+        }
+    }
+
+    private static List<BanOptions> readLastBans(StitchgraphClient reader) {
+        return IntStream.rangeClosed(1, 3)
+                .mapToObj(index -> {
+                    List<BanEvent> events = new ArrayList<>();
+                    reader.listBans("account:" + index, ReadMode.FRESH).forEachRemaining(events::add);
+                    return events.getLast();
+                })
+                .map(event -> new BanOptions(event.reason(), event.reference(), null, event.time(), event.tokenName()))
+                .toList();
     }
 
     @Test

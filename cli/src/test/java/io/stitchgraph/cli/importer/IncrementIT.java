@@ -129,11 +129,14 @@ class IncrementIT extends RestoreTestBase {
     void mergeOfOlderExportKeepsNewerReason() {
         BanOptions newer = BanOptions.NONE.withReason("confirmed").withReference("CASE-2");
         copyClient.changeBans(List.of("account:20"), true, newer);
+        BanOptions stored =
+                ExportedGraph.readFrom(copyClient, ReadMode.FRESH).bans().get("account:20");
+        assertThat(stored).extracting(BanOptions::reason, BanOptions::reference).containsExactly("confirmed", "CASE-2");
 
         runSuccessfully(
                 copy, "import", "--merge", directory.resolve("full.jsonl").toString());
 
-        assertThat(ExportedGraph.readFrom(copyClient, ReadMode.FRESH).bans()).containsEntry("account:20", newer);
+        assertThat(ExportedGraph.readFrom(copyClient, ReadMode.FRESH).bans()).containsEntry("account:20", stored);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.stitchgraph.http.call;
 
-import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
@@ -112,7 +111,7 @@ public final class GraphCalls {
                 write.banned(),
                 write.basedOnVersion(),
                 write.idempotencyKey(),
-                new BanNote(write.reason(), write.reference(), call.getTokenName()));
+                write.createNote(call.getTokenName()));
         call.<BanResult>callService(
                 callback -> service.writeBans(request, call.getRemainingMillis(), callback), result -> {
                     call.addAuditField("version", result.version());

@@ -147,6 +147,7 @@ final class GraphJson {
             json.writeStringField("time", Times.formatTime(event.epochMillis()));
             json.writeBooleanField("banned", change.banned());
             writeNoteFields(json, change.note());
+            writeOptionalField(json, "importedBy", change.note().importedBy());
             json.writeEndObject();
         }
         json.writeEndArray();
@@ -223,11 +224,16 @@ final class GraphJson {
             json.writeEndObject();
             json.writeRaw('\n');
         }
-        for (BanChange change : chunk.banChanges()) {
+        for (int index = 0; index < chunk.banChanges().size(); index++) {
+            BanChange change = chunk.banChanges().get(index);
+            long epochMillis = chunk.banTimes().get(index);
             json.writeStartObject();
             writeTextField(json, "node", change.node());
             json.writeBooleanField("banned", change.banned());
             json.writeNumberField("version", change.version());
+            if (epochMillis != BanNote.NO_TIME) {
+                json.writeStringField("time", Times.formatTime(epochMillis));
+            }
             writeNoteFields(json, change.note());
             json.writeEndObject();
             json.writeRaw('\n');

@@ -243,7 +243,8 @@ final class ProtobufRequest {
             if (banned == null) {
                 throw ApiException.createInvalidArgument("banned is required");
             }
-            return new GraphRequests.BanWrite(keys, banned, basedOnVersion, idempotencyKey, reason, reference)
+            return new GraphRequests.BanWrite(
+                            keys, banned, basedOnVersion, idempotencyKey, reason, reference, BanNote.NO_TIME, "")
                     .requireVersionOfUnban("based_on_version");
         });
     }

@@ -64,14 +64,23 @@ public final class GraphRequests {
         }
     }
 
-    /** A ban or unban. An absent string is empty. */
+    /** A ban or unban. An absent string is empty, and an absent time is {@link BanNote#NO_TIME}. */
     public record BanWrite(
             List<byte[]> keys,
             boolean banned,
             OptionalLong basedOnVersion,
             String idempotencyKey,
             String reason,
-            String reference) {
+            String reference,
+            long originalMillis,
+            String originalTokenName) {
+        /** A copy from another cluster keeps its original token's name, beside tokenName, which this cluster has verified. */
+        public BanNote createNote(String tokenName) {
+            return originalMillis == BanNote.NO_TIME && originalTokenName.isEmpty()
+                    ? new BanNote(reason, reference, tokenName)
+                    : new BanNote(reason, reference, originalTokenName, originalMillis, tokenName);
+        }
+
         /** Returns this, or throws the refusal of an unban without a version. fieldName is the protocol's name for it. */
         public BanWrite requireVersionOfUnban(String fieldName) {
             if (!banned && basedOnVersion.isEmpty()) {
@@ -184,6 +193,8 @@ public final class GraphRequests {
         Long basedOnVersion = null;
         String reason = null;
         String reference = null;
+        Long originalMillis = null;
+        String originalTokenName = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
@@ -191,6 +202,9 @@ public final class GraphRequests {
                 case "banned" -> banned = reader.requireFirst(banned).readBoolean();
                 case "reason" -> reason = reader.requireFirst(reason).readOptionalText(BanNote.MAX_TEXT_BYTES);
                 case "reference" -> reference = reader.requireFirst(reference).readOptionalText(BanNote.MAX_TEXT_BYTES);
+                case "originalTime" -> originalMillis = readOriginalTime(reader.requireFirst(originalMillis));
+                case "originalTokenName" ->
+                    originalTokenName = reader.requireFirst(originalTokenName).readOptionalText(BanNote.MAX_TEXT_BYTES);
                 case "basedOnVersion" ->
                     basedOnVersion = reader.requireFirst(basedOnVersion).readNonNegativeLong();
                 default -> throw reader.createUnknownFieldRefusal();
@@ -202,8 +216,23 @@ public final class GraphRequests {
                         basedOnVersion == null ? OptionalLong.empty() : OptionalLong.of(basedOnVersion),
                         idempotencyKey,
                         Objects.requireNonNullElse(reason, ""),
-                        Objects.requireNonNullElse(reference, ""))
+                        Objects.requireNonNullElse(reference, ""),
+                        Objects.requireNonNullElse(originalMillis, BanNote.NO_TIME),
+                        Objects.requireNonNullElse(originalTokenName, ""))
                 .requireVersionOfUnban("basedOnVersion");
+    }
+
+    private static long readOriginalTime(JsonReader reader) throws IOException {
+        String text = reader.readOptionalText(BanNote.MAX_TEXT_BYTES);
+        if (text.isEmpty()) {
+            return BanNote.NO_TIME;
+        }
+        long epochMillis = Times.parseTime("originalTime", text);
+        if (epochMillis <= BanNote.NO_TIME || epochMillis > Times.MAX_EPOCH_MILLIS) {
+            throw ApiException.createInvalidArgument(
+                    "originalTime must be after the start of 1970, and in the year 9999 at the latest");
+        }
+        return epochMillis;
     }
 
     public static List<byte[]> readBanKeys(JsonReader reader) throws IOException {

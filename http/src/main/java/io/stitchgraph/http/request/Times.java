@@ -9,6 +9,10 @@ import java.util.Locale;
 
 /** The API's text form of a time. */
 public final class Times {
+    /** The last time whose year has four digits. */
+    static final long MAX_EPOCH_MILLIS =
+            Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
+
     private static final DateTimeFormatter FORMAT =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 

@@ -39,7 +39,8 @@ export async function showBanHistory(key, version, signal) {
   }
 }
 
-function createChangeLine({ time, banned, tokenName, ...note }) {
+function createChangeLine({ time, banned, tokenName, importedBy, ...note }) {
   const summary = `${banned ? "Banned" : "Unbanned"} at ${time}${tokenName ? ` by ${tokenName}` : ""}`;
-  return createElement("span", {}, summary, ...createBanNote(note));
+  const origin = importedBy ? ` (imported by ${importedBy})` : "";
+  return createElement("span", {}, summary + origin, ...createBanNote(note));
 }

@@ -18,6 +18,8 @@ import io.stitchgraph.importer.record.ExportSummary;
 import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Locale;
@@ -43,8 +45,9 @@ public final class JsonLinesParser {
     private static final Pattern VERBATIM_EXPORT_LINE = Pattern.compile(
             ("(?s)\\{(\"source\":TEXT,\"target\":TEXT,\"type\":TEXT|\"node\":TEXT(,\"banned\":(true|false))?"
                             + "|\"block\":TEXT,\"secret\":TEXT),"
-                            + "\"version\":[0-9]+(,\"bare\":true|(,\"(reason|reference|tokenName)\":TEXT){1,3})?}|\\{\"end\":true,\"version\":.*")
+                            + "\"version\":[0-9]+(,\"bare\":true|(,\"(time|reason|reference|tokenName)\":TEXT){1,4})?}|\\{\"end\":true,\"version\":.*")
                     .replace("TEXT", "\"(?:[^\"\\\\]++|\\\\.)*+\""));
+    private static final Pattern EXPORT_TIME = Pattern.compile("[0-9]{4}-[0-9-]{5}T[0-9:]{8}\\.[0-9]{3}Z");
     private static final int EXPORT_EDGE_FIELD_COUNT = 4;
     private static final int EXPORT_BAN_FIELD_COUNT = 3;
     private static final int EXPORT_NODE_FIELD_COUNT = 2;
@@ -66,6 +69,7 @@ public final class JsonLinesParser {
         REASON,
         REFERENCE,
         TOKEN_NAME,
+        TIME,
         VERSION,
         END,
         EDGE_COUNT,
@@ -124,8 +128,15 @@ public final class JsonLinesParser {
                 "shardcount",
                 Field.SHARD_COUNT));
         fieldsByName.putAll(Map.of("block", Field.BLOCK, "secret", Field.SECRET, "blockcount", Field.BLOCK_COUNT));
-        fieldsByName.putAll(
-                Map.of("reason", Field.REASON, "reference", Field.REFERENCE, "tokenname", Field.TOKEN_NAME));
+        fieldsByName.putAll(Map.of(
+                "reason",
+                Field.REASON,
+                "reference",
+                Field.REFERENCE,
+                "tokenname",
+                Field.TOKEN_NAME,
+                "time",
+                Field.TIME));
         fieldsByName.put("afterversion", Field.AFTER_VERSION);
         fieldsByName.put(getName(Field.TYPE).toLowerCase(Locale.ROOT), Field.TYPE);
         fieldsByName.put(getName(Field.SOURCE).toLowerCase(Locale.ROOT), Field.SOURCE);
@@ -365,7 +376,8 @@ public final class JsonLinesParser {
                 || hasVersion() != tokens.containsKey(Field.VERSION)) {
             return "a ban change needs a string 'node', a boolean 'banned' and optionally an integer 'version'";
         }
-        if (isExportBanChange()) {
+        boolean isFromExport = isExportBanChange();
+        if (isFromExport) {
             enterExport().addBanLine(getVersion(), banned == JsonToken.VALUE_TRUE);
             exportBanChangeCount++;
         }
@@ -378,7 +390,8 @@ public final class JsonLinesParser {
                         getVersion(),
                         getNoteText(Field.REASON),
                         getNoteText(Field.REFERENCE),
-                        null));
+                        isFromExport ? getNoteText(Field.TOKEN_NAME) : null,
+                        isFromExport ? findExportTime() : null));
         return null;
     }
 
@@ -406,7 +419,18 @@ public final class JsonLinesParser {
                                 + Stream.of(Field.REASON, Field.REFERENCE, Field.TOKEN_NAME)
                                         .filter(tokens::containsKey)
                                         .count()
+                                + (findExportTime() == null ? 0 : 1)
                 && hasVersion();
+    }
+
+    /** Returns null unless the line has a time in the form of an export's. A ban list may have any other field of that name. */
+    private @Nullable Instant findExportTime() {
+        String text = texts.getOrDefault(Field.TIME, "");
+        try {
+            return EXPORT_TIME.matcher(text).matches() ? Instant.parse(text) : null;
+        } catch (DateTimeParseException _) {
+            return null;
+        }
     }
 
     private boolean isBlock() {

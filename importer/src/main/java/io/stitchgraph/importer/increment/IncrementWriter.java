@@ -36,6 +36,7 @@ public final class IncrementWriter {
     private static final int BATCH_SIZE = 1000;
 
     private static final int MAX_CONCURRENT_REQUESTS = 32;
+    private static final int MAX_CONCURRENT_BAN_REQUESTS = 128;
     private static final long MAX_IMPORT_ID = 1L << 53;
 
     private final long importId = new SecureRandom().nextLong(1, MAX_IMPORT_ID);
@@ -179,7 +180,7 @@ public final class IncrementWriter {
         }
     }
 
-    /** A request has one reason, so there can be many small ones. */
+    /** A request has one reason and one time, so there can be many small ones. */
     private void writeBanChanges(boolean banned) {
         long basedOnVersion = version.get();
         lastBanChanges.values().stream()
@@ -192,7 +193,7 @@ public final class IncrementWriter {
                 .stream()
                 .flatMap(group -> splitIntoBatches(group.getValue()).map(nodes -> Map.entry(group.getKey(), nodes)))
                 .gather(Gatherers.mapConcurrent(
-                        MAX_CONCURRENT_REQUESTS,
+                        MAX_CONCURRENT_BAN_REQUESTS,
                         batch -> client.changeBans(batch.getValue(), banned, basedOnVersion, batch.getKey())))
                 .forEach(result -> {
                     if (!result.skippedNodes().isEmpty()) {

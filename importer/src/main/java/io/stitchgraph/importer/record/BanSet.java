@@ -38,7 +38,7 @@ public final class BanSet {
             return exportBan != null;
         }
 
-        /** Returns the reason and the reference of the deciding row or line. */
+        /** Returns the reason, the reference and the origin of the deciding row or line. */
         public BanOptions getOptions() {
             BanChange change = listRow != null ? listRow : exportBan;
             return change == null ? BanOptions.NONE : change.toOptions();

@@ -121,6 +121,7 @@ public final class RowMapper {
                             0,
                             getNoteText(row, mapping.reasonIndex()),
                             getNoteText(row, mapping.referenceIndex()),
+                            null,
                             null));
         }
     }

@@ -276,9 +276,9 @@ class InputFormatsTest extends InputTestBase {
         assertThat(sink.getBans().getBannedNodes())
                 .extracting(node -> sink.getBans().getState(node).listRow())
                 .containsExactly(
-                        new BanChange("a:1", true, 0, "{\"code\":4,\"node\":\"b:1\"}", null, null),
-                        new BanChange("a:2", true, 0, "[\"a\",\"b\"]", null, null),
-                        new BanChange("a:3", true, 0, null, "1.50", null));
+                        new BanChange("a:1", true, 0, "{\"code\":4,\"node\":\"b:1\"}", null, null, null),
+                        new BanChange("a:2", true, 0, "[\"a\",\"b\"]", null, null, null),
+                        new BanChange("a:3", true, 0, null, "1.50", null, null));
     }
 
     @Test

@@ -1,9 +1,11 @@
 package io.stitchgraph.protocol.api;
 
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A bounded, possibly empty part of an export.
  *
  * @param next null in the last chunk
+ * @param banTimes for each of banChanges, its time as in a {@link BanEvent}, or {@link BanNote#NO_TIME} if that is unknown
  */
 public record ExportChunk(
         long version,
@@ -21,8 +24,9 @@ public record ExportChunk(
         List<BareNode> bareNodes,
         @Nullable Position next,
         List<byte[]> removedNodes,
-        List<Edge> removedEdges) {
-    /** Creates a chunk without removals, which only an increment has. */
+        List<Edge> removedEdges,
+        List<Long> banTimes) {
+    /** Creates a chunk without times, and without removals, which only an increment has. */
     public ExportChunk(
             long version,
             List<VersionedEdge> edges,
@@ -30,7 +34,20 @@ public record ExportChunk(
             List<Node> nodes,
             List<BareNode> bareNodes,
             @Nullable Position next) {
-        this(version, edges, banChanges, nodes, bareNodes, next, List.of(), List.of());
+        this(
+                version,
+                edges,
+                banChanges,
+                nodes,
+                bareNodes,
+                next,
+                List.of(),
+                List.of(),
+                Collections.nCopies(banChanges.size(), BanNote.NO_TIME));
+    }
+
+    public ExportChunk withBanTimes(List<Long> times) {
+        return new ExportChunk(version, edges, banChanges, nodes, bareNodes, next, removedNodes, removedEdges, times);
     }
 
     public int countLines() {

@@ -15,7 +15,7 @@ import java.util.OptionalLong;
  * @param firstResolvedVersion a version older than any at which an attempt can have taken effect
  * @param resolvedVersion the oldest version at which a fact in targets was read
  * @param removalVersion at least the version of each removal up to resolvedVersion
- * @param clearsNote whether an empty note replaces that of a banned node too, as the bans of an increment need
+ * @param clearsNote whether any other note, even an empty one, replaces that of a banned node, as the bans of an increment need
  * @param ticket that of the last refusal, or {@link #NO_TICKET}
  */
 public record BanGroupRequest(

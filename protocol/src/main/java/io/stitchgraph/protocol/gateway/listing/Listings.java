@@ -13,6 +13,7 @@ import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.BanEvent;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.ExportChunk.Section;
 import io.stitchgraph.protocol.api.Increment;
@@ -24,7 +25,6 @@ import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.NodeReader;
 import io.stitchgraph.protocol.gateway.read.Read;
 import io.stitchgraph.protocol.gateway.read.Services;
-import io.stitchgraph.protocol.gateway.read.TimeReads;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.SalvagedWrites;
@@ -115,13 +115,18 @@ public final class Listings {
 
     private void addTimes(Read<Page<BanEvent>> read, Page<BanChange> page) {
         List<BanChange> changes = List.copyOf(page.items());
-        TimeReads.findTimes(
-                services, read, changes.stream().map(BanChange::version).toList(), times -> {
-                    List<BanEvent> events = IntStream.range(0, changes.size())
-                            .mapToObj(index -> new BanEvent(changes.get(index), times.get(index)))
-                            .toList();
-                    read.finish(stamp -> new Page<>(page.componentId(), page.size(), events, page.nextCursor(), stamp));
-                });
+        read.startChild(new BanTimes(
+                services,
+                changes,
+                Callback.create(
+                        times -> {
+                            List<BanEvent> events = IntStream.range(0, changes.size())
+                                    .mapToObj(index -> new BanEvent(changes.get(index), times.get(index)))
+                                    .toList();
+                            read.finish(stamp ->
+                                    new Page<>(page.componentId(), page.size(), events, page.nextCursor(), stamp));
+                        },
+                        read::fail)));
     }
 
     /** An export takes each shard in turn: its ban changes, edges and bare nodes, or its nodes. */
@@ -222,14 +227,27 @@ public final class Listings {
             scan = new GroupRequest.Scan(kind, shardId, 0, origin.logPosition(), scan.limit());
             shardId = origin.originId();
         }
-        var slice = new ScanSlice(
-                services,
-                read,
-                shardId,
-                scan,
-                mayBeEmpty(position) ? 0 : scan.limit(),
-                response -> read.finish(_ -> decodeChunk(position, response.payload())));
+        var slice = new ScanSlice(services, read, shardId, scan, mayBeEmpty(position) ? 0 : scan.limit(), response -> {
+            if (position.section() == Section.BAN_CHANGES) {
+                addTimes(read, position, decodeChunk(position, response.payload()));
+            } else {
+                read.finish(_ -> decodeChunk(position, response.payload()));
+            }
+        });
         services.bulkReads().submitSlice(read, 1, slice);
+    }
+
+    /** A pinned full export must also work without the root, since it may be the only way to save the data. */
+    private void addTimes(Read<ExportChunk> read, ExportChunk.Position position, ExportChunk chunk) {
+        Callback<List<Long>> onTimes =
+                Callback.create(times -> read.finish(_ -> chunk.withBanTimes(times)), (code, message) -> {
+                    if (code == ErrorCode.UNAVAILABLE && position.increment() == null) {
+                        read.finish(_ -> chunk);
+                    } else {
+                        read.fail(code, message);
+                    }
+                });
+        read.startChild(new BanTimes(services, chunk.banChanges(), onTimes));
     }
 
     /** Most sections of an increment's head have few items or none, so their first scans need not wait for each other. */
@@ -295,7 +313,17 @@ public final class Listings {
         };
         ExportChunk.Position next = advance(position, decodedSlice.nextPosition());
         return new ExportChunk(
-                position.version(), edges, banChanges, nodes, bareNodes, next, removedNodes, removedEdges);
+                position.version(),
+                edges,
+                banChanges,
+                nodes,
+                bareNodes,
+                next,
+                removedNodes,
+                removedEdges,
+                banChanges.stream()
+                        .map(change -> change.note().originalMillis())
+                        .toList());
     }
 
     private ExportChunk.@Nullable Position advance(ExportChunk.Position position, byte @Nullable [] shardPosition) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * immutable and take about three bytes a sample, so a copy is cheap. One thread at a time may use it.
  */
 public final class TimeSamples {
-    public static final long RESOLUTION_MILLIS = 100;
+    public static final long RESOLUTION_MILLIS = VersionTime.RESOLUTION_MILLIS;
 
     private static final int CHUNK_SAMPLE_COUNT = 1024;
 
@@ -77,6 +77,11 @@ public final class TimeSamples {
 
     /** The samples after the chunks. It is empty only if there is no sample at all. */
     private final List<VersionTime> tail;
+
+    /** The chunk that was read last, with its samples. An export asks for thousands of ascending versions at once. */
+    private @Nullable Chunk decodedChunk;
+
+    private List<VersionTime> decodedSamples = List.of();
 
     public TimeSamples() {
         this(List.of(), List.of());
@@ -169,7 +174,14 @@ public final class TimeSamples {
 
     /** The tail follows the last chunk. */
     private List<VersionTime> listSamples(int chunkIndex) {
-        return chunkIndex < chunks.size() ? chunks.get(chunkIndex).listSamples() : tail;
+        if (chunkIndex >= chunks.size()) {
+            return tail;
+        }
+        if (!chunks.get(chunkIndex).equals(decodedChunk)) {
+            decodedChunk = chunks.get(chunkIndex);
+            decodedSamples = decodedChunk.listSamples();
+        }
+        return decodedSamples;
     }
 
     /** A thinned chunk joins the one before it, unless that is full or coarser. */

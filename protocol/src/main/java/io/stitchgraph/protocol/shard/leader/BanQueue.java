@@ -112,7 +112,7 @@ final class BanQueue {
             BanNote effective = Objects.requireNonNullElse(current, BanNote.NONE);
             return write.banned()
                     && (write.clearsNote()
-                            ? !write.note().hasSameText(effective)
+                            ? !write.note().hasSameOriginal(effective)
                             : write.note().supersedes(effective));
         }
 
