@@ -339,7 +339,7 @@ final class SearchTest {
     }
 
     @Test
-    void findsBanOfVersionWithoutDigest() {
+    void findsBanOfVersionWithoutDigestAndLoadsNothing() {
         prepareBanFilter();
         List<String> keys = new ArrayList<>(List.of("leaf7"));
         IntStream.range(0, 4000)
@@ -348,6 +348,19 @@ final class SearchTest {
                 .limit(900)
                 .forEach(keys::add);
         script.client.retryCall(() -> script.client.writeBans(1, keys, true, TIMEOUT_MILLIS));
+
+        assertThat(checkStar().path().edges()).hasSize(2);
+        script.runFor(Duration.ofSeconds(1));
+        assertThat(script.getCounter("ban_filter_loads")).isEqualTo(1);
+    }
+
+    /** The root does not know the bans of the version that activates a removal's stage. */
+    @Test
+    void findsBanAfterVersionWithoutBanHashes() {
+        writePath("link", "x", "y");
+        prepareBanFilter();
+        waitForRemoval(Remover.Selection.selectNodes(List.of("x"), /* blocks= */ false));
+        banNode("leaf7");
 
         assertFilterRecovers();
     }

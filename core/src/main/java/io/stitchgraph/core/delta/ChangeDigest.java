@@ -9,7 +9,6 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /**
  * All that one version changed, on every shard, with hashes in place of keys. It turns facts about a node at the
@@ -136,18 +135,6 @@ public final class ChangeDigest {
             facts.summary = new Summary(values.readVarint(), values.readVarint(), ShardSet.EMPTY);
         }
         return true;
-    }
-
-    /** Passes the short hash of each key whose ban state the encoded digest changes. */
-    public static void forEachBanHash(ByteReader digest, IntConsumer action) {
-        digest.skipBytes(digest.readLength());
-        digest.skipBytes(digest.readLength());
-        for (ByteReader keys = digest.readSlice(); keys.hasRemaining(); ) {
-            int hash = keys.readInt();
-            if (keys.readVarint() == Labels.NONE) {
-                action.accept(hash);
-            }
-        }
     }
 
     /** Returns what a digest keeps of a key's hash. */

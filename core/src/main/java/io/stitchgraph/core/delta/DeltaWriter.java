@@ -3,7 +3,10 @@ package io.stitchgraph.core.delta;
 import io.stitchgraph.core.GraphChanges;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.MutableShardSet;
+import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 
 /**
@@ -61,6 +64,9 @@ public final class DeltaWriter {
     long[] ranges = new long[INITIAL_CAPACITY];
 
     int recordCount;
+
+    /** The offset and the length of each ban change's key. */
+    private final IntArrayList banKeyRanges = new IntArrayList();
 
     /** @param bytes holds the version's input, and receives the other records */
     public DeltaWriter(ByteWriter bytes) {
@@ -141,6 +147,19 @@ public final class DeltaWriter {
         int offset = bytes.getLength();
         bytes.writeVarint(BAN_HEADER).writeBoolean(banned).writeBytes(bytes.getArray(), keyOffset, keyLength);
         addRecord(shardId, Labels.NONE, offset, bytes.getLength());
+        banKeyRanges.add(keyOffset);
+        banKeyRanges.add(keyLength);
+    }
+
+    /** Returns the {@link ChangeDigest#shortenHash short hashes} of the keys of the ban changes since the last call. */
+    public IntList drainBanHashes(Partitioner partitioner) {
+        IntList hashes = new IntArrayList(banKeyRanges.size() / 2);
+        for (int index = 0; index < banKeyRanges.size(); index += 2) {
+            hashes.add(ChangeDigest.shortenHash(
+                    partitioner.hashKey(bytes.getArray(), banKeyRanges.getInt(index), banKeyRanges.getInt(index + 1))));
+        }
+        banKeyRanges.clear();
+        return hashes;
     }
 
     private void addRecord(int shardId, long label, int offset, int endOffset) {

@@ -18,9 +18,11 @@ public final class VersionBuffer {
     final DeltaWriter deltas;
     List<HeavyUpdate> heavyUpdates = List.of();
 
+    private final Partitioner partitioner;
     private final DeltaEncoder encoder;
 
     public VersionBuffer(Partitioner partitioner) {
+        this.partitioner = partitioner;
         changes = new ChangeBatch(partitioner);
         deltas = new DeltaWriter(changes.bytes);
         encoder = new DeltaEncoder(partitioner.getShardCount());
@@ -38,7 +40,7 @@ public final class VersionBuffer {
 
     /** Returns the effects of the version that was stitched since the last call, which are empty if none was. */
     public StitchResult encodeResult() {
-        var result = new StitchResult(encoder.drainRecords(deltas), heavyUpdates);
+        var result = new StitchResult(encoder.drainRecords(deltas), heavyUpdates, deltas.drainBanHashes(partitioner));
         heavyUpdates = List.of();
         return result;
     }

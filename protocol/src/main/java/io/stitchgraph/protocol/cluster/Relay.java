@@ -40,6 +40,7 @@ final class Relay {
                     version,
                     List.of(),
                     Bytes.EMPTY,
+                    /* banHashes= */ null,
                     lastVersionUpdate.shipping(),
                     lastVersionUpdate.blockVersion(),
                     List.of());

@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages that carry versions from the root to every server. */
 public sealed interface StreamMessage extends Message {
@@ -63,6 +64,7 @@ public sealed interface StreamMessage extends Message {
      * The changes in (previousVersion, version] that concern one subscriber. In a heartbeat the two are equal.
      *
      * @param digest the version's {@code ChangeDigest}, or empty if the version is too large to have one
+     * @param banHashes an int for each key whose ban state the version changes, with its short hash, or null if they are unknown
      * @param blockVersion the version of the last change of the blocks, or 0
      */
     record VersionUpdate(
@@ -72,6 +74,7 @@ public sealed interface StreamMessage extends Message {
             long version,
             List<HeavyUpdate> heavyUpdates,
             Bytes digest,
+            @Nullable Bytes banHashes,
             ShippingStatus shipping,
             long blockVersion,
             List<ShardUpdate> shardUpdates)
@@ -84,6 +87,7 @@ public sealed interface StreamMessage extends Message {
                     reader.readVarint(),
                     reader.readList(StreamMessage::decodeComponent),
                     Bytes.decode(reader),
+                    reader.readBoolean() ? Bytes.decode(reader) : null,
                     ShippingStatus.decode(reader),
                     reader.readVarint(),
                     reader.readList(ShardUpdate::decode));
@@ -96,6 +100,10 @@ public sealed interface StreamMessage extends Message {
                     .writeVarint(previousVersion)
                     .writeVarint(version);
             digest.encode(writer.writeList(heavyUpdates, StreamMessage::encodeComponent));
+            writer.writeBoolean(banHashes != null);
+            if (banHashes != null) {
+                banHashes.encode(writer);
+            }
             shipping.encode(writer);
             writer.writeVarint(blockVersion).writeList(shardUpdates, ShardUpdate::encode);
         }
@@ -108,6 +116,7 @@ public sealed interface StreamMessage extends Message {
                     version,
                     heavyUpdates,
                     digest,
+                    banHashes,
                     shipping,
                     blockVersion,
                     updates);

@@ -107,6 +107,15 @@ final class RootLinkTest {
         server.runTask(() -> link.handleVersionUpdate(
                 senderId,
                 new VersionUpdate(
-                        ROOT_LEADER_ID, rootTerm, 1, 2, List.of(), Bytes.EMPTY, ShippingStatus.NONE, 0, List.of())));
+                        ROOT_LEADER_ID,
+                        rootTerm,
+                        1,
+                        2,
+                        List.of(),
+                        Bytes.EMPTY,
+                        null,
+                        ShippingStatus.NONE,
+                        0,
+                        List.of())));
     }
 }

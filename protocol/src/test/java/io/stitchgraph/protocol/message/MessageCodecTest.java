@@ -96,6 +96,7 @@ class MessageCodecTest {
                     4,
                     List.of(new HeavyUpdate(5, 6, 7)),
                     Bytes.wrap(new byte[] {8}),
+                    Bytes.wrap(new byte[] {1, 2, 3, 4}),
                     new ShippingStatus(
                             new ShippingStatus.Limit(3, 1),
                             LAGGING_DESTINATIONS,

@@ -5,9 +5,11 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.delta.ChangeDigest;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Dispatcher;
+import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
@@ -16,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Bloom filter of the keys that have ever been banned, so that a search looks up few of the nodes that it visits. It is
- * loaded from the shards for the gateway's first search, and then follows the digests of the root's stream.
+ * loaded from the shards for the gateway's first search, and then follows the ban hashes in the root's stream.
  *
  * <p>Invariant: it has every key that is banned at loadedVersion, and every ban change in (streamStartVersion, lastVersion].
- * After a gap in the stream, or a version without a digest, searches look up every node until it has loaded what the shards
+ * After a gap in the stream, or a version whose hashes are unknown, searches look up every node until it has loaded what the shards
  * have added. Owned by the event loop.
  */
 final class BanFilter {
@@ -69,12 +71,13 @@ final class BanFilter {
         if (update.version() <= lastVersion) {
             return;
         }
-        if (words.length == 0
-                || update.previousVersion() != lastVersion
-                || update.digest().length() == 0) {
+        Bytes banHashes = update.banHashes();
+        if (words.length == 0 || update.previousVersion() != lastVersion || banHashes == null) {
             streamStartVersion = update.version();
         } else {
-            ChangeDigest.forEachBanHash(update.digest().openReader(), this::addHash);
+            for (ByteReader hashes = banHashes.openReader(); hashes.hasRemaining(); ) {
+                addHash(hashes.readInt());
+            }
             growIfFull();
         }
         lastVersion = update.version();

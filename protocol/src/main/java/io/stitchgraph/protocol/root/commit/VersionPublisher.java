@@ -5,6 +5,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.delta.ChangeDigest;
 import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -16,9 +17,11 @@ import io.stitchgraph.protocol.message.VersionMarkers;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.root.state.RootState;
 import io.stitchgraph.storage.history.DeltaBlock;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the versions and the metadata of the root's leader to its subscribers, for one term. Owned by the event loop. */
 final class VersionPublisher {
@@ -137,6 +140,7 @@ final class VersionPublisher {
                 state.getVersion(),
                 List.of(),
                 Bytes.EMPTY,
+                /* banHashes= */ null,
                 computeShipping(),
                 state.getBlocks().getVersion(),
                 List.of());
@@ -165,9 +169,20 @@ final class VersionPublisher {
                 state.getVersion(),
                 changes.heavyUpdates(),
                 digest,
+                isActivation ? null : encodeBanHashes(changes.banHashes()),
                 publishedShipping,
                 state.getBlocks().getVersion(),
                 List.of());
+    }
+
+    /** Returns null if hashes are too many for an update. */
+    private @Nullable Bytes encodeBanHashes(IntList hashes) {
+        if (hashes.size() > computeMaxDigestedBytes() / Integer.BYTES) {
+            return null;
+        }
+        var writer = new ByteWriter(Integer.BYTES * hashes.size());
+        hashes.forEach(writer::writeInt);
+        return Bytes.wrap(writer);
     }
 
     private ShardUpdate createPosition(int shardId) {

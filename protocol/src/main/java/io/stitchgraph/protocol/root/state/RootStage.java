@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationTable;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -136,6 +137,7 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
                         .mapToObj(shardId ->
                                 new ShardDeltas(shardId, deltas.apply(shardId).encodeDeltas()))
                         .toList(),
-                heavyUpdates);
+                heavyUpdates,
+                IntList.of());
     }
 }

@@ -21,6 +21,7 @@ import io.stitchgraph.protocol.operation.Settings;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.storage.history.DeltaBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class RootState {
     public record Changes(
             long previousVersion,
             List<HeavyUpdate> heavyUpdates,
+            IntList banHashes,
             Int2ObjectOpenHashMap<ShardUpdate> shardUpdates,
 
             int operationChangeCount) {}
@@ -305,7 +307,7 @@ public final class RootState {
             updates.putIfAbsent(
                     shardId, backlog.createUpdate(version, backlog.getCutIndex(), List.of(), shardAssignments));
         });
-        return new Changes(previousVersion, effects.heavyUpdates(), updates, operationChangeCount);
+        return new Changes(previousVersion, effects.heavyUpdates(), effects.banHashes(), updates, operationChangeCount);
     }
 
     private void addAssignment(RootCommand.Report report, VersionAssignment assignment) {

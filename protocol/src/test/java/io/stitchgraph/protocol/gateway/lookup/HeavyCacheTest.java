@@ -60,6 +60,15 @@ class HeavyCacheTest {
 
     private void sendVersionUpdate(long previousVersion, long version, HeavyUpdate... updates) {
         cache.handleVersionUpdate(new StreamMessage.VersionUpdate(
-                0, 1, previousVersion, version, List.of(updates), Bytes.EMPTY, ShippingStatus.NONE, 0, List.of()));
+                0,
+                1,
+                previousVersion,
+                version,
+                List.of(updates),
+                Bytes.EMPTY,
+                null,
+                ShippingStatus.NONE,
+                0,
+                List.of()));
     }
 }

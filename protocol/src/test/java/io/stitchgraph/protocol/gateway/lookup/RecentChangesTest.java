@@ -85,7 +85,7 @@ class RecentChangesTest {
 
     private void sendVersionUpdate(long previousVersion, long version, Bytes digest) {
         changes.handleVersionUpdate(new StreamMessage.VersionUpdate(
-                0, 1, previousVersion, version, List.of(), digest, ShippingStatus.NONE, 0, List.of()));
+                0, 1, previousVersion, version, List.of(), digest, null, ShippingStatus.NONE, 0, List.of()));
     }
 
     private boolean canAdvance(long fromVersion, long toVersion) {
