@@ -13,6 +13,7 @@ import io.stitchgraph.platform.Platform;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,7 @@ public final class EdgeStore implements AutoCloseable {
 
     private final StoreContext context;
     private final Consumer<String> onCorruption;
-    private final List<NeighborhoodQuery> urgentQueries = new ArrayList<>();
+    private final Map<ReadPriority, List<NeighborhoodQuery>> unsubmittedQueries = new EnumMap<>(ReadPriority.class);
     private TaskScope scope;
     private StoreContent content;
     private BooleanSupplier isCheckpointInTransfer = () -> false;
@@ -363,14 +364,10 @@ public final class EdgeStore implements AutoCloseable {
             int maxResultBytes,
             Consumer<@Nullable ByteWriter> callback) {
         var query = new NeighborhoodQuery(requests, version, maxResultBytes, callback);
-        if (priority != ReadPriority.URGENT) {
-            submitSteps(priority == ReadPriority.LOW ? context.largeSearchWorker : context.readWorker, List.of(query));
-            return;
+        if (unsubmittedQueries.isEmpty()) {
+            context.loop.runAfterBatch(this::submitQueries);
         }
-        if (urgentQueries.isEmpty()) {
-            context.loop.runAfterBatch(this::submitUrgentQueries);
-        }
-        urgentQueries.add(query);
+        unsubmittedQueries.computeIfAbsent(priority, _ -> new ArrayList<>()).add(query);
     }
 
     /** Returns the result of {@link #readNeighborhoods} if the cache has all of it, and otherwise null. */
@@ -609,11 +606,16 @@ public final class EdgeStore implements AutoCloseable {
                 () -> callback.accept(null));
     }
 
-    /** The queries of one loop iteration share a task, because its handoffs cost more than a few reads. */
-    private void submitUrgentQueries() {
-        List<NeighborhoodQuery> queries = List.copyOf(urgentQueries);
-        urgentQueries.clear();
-        submitSteps(context.searchWorker, queries);
+    /** The queries of one loop iteration and priority share a task, because handoffs and separate frames cost more than a few reads. */
+    private void submitQueries() {
+        unsubmittedQueries.forEach((priority, queries) -> submitSteps(
+                switch (priority) {
+                    case URGENT -> context.searchWorker;
+                    case NORMAL -> context.readWorker;
+                    case LOW -> context.largeSearchWorker;
+                },
+                queries));
+        unsubmittedQueries.clear();
     }
 
     private void submitSteps(Executor worker, List<NeighborhoodQuery> queries) {

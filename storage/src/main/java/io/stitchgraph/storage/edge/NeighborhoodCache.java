@@ -6,7 +6,7 @@ import io.stitchgraph.platform.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoded edges of small nodes that searches have read, so that an event loop can answer the next read without a worker.
+ * The encoded edges of the small nodes that searches have read, and the degrees of the hubs, so that an event loop can answer the next read without a worker.
  * The oldest are overwritten first, and the cache grows while the {@link CacheBudget} has space. Owned by the event loop.
  */
 final class NeighborhoodCache implements CacheBudget.Entry {

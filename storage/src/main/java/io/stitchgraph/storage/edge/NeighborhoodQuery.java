@@ -98,11 +98,14 @@ final class NeighborhoodQuery {
             if (!readNode(source, openSeeker.apply(version), start)) {
                 return false;
             }
-            if (cache != null
-                    && isWholeSmallNode()
-                    && version >= source.history().removals().getLastVersion()
-                    && !openSeeker.apply(Long.MAX_VALUE).hasEntryAfter(sourceHash, version)) {
-                cache.addRecord(key, sourceHash, version, degree, page);
+            if (cache != null && version >= source.history().removals().getLastVersion()) {
+                if (degree > maxDegree) {
+                    page.truncate(0);
+                    cache.addRecord(key, sourceHash, version, degree, page);
+                } else if (isWholeSmallNode()
+                        && !openSeeker.apply(Long.MAX_VALUE).hasEntryAfter(sourceHash, version)) {
+                    cache.addRecord(key, sourceHash, version, degree, page);
+                }
             }
             Neighborhood result = degree > maxDegree
                     ? Neighborhood.createForHub(maxDegree)
@@ -131,7 +134,6 @@ final class NeighborhoodQuery {
     private boolean isWholeSmallNode() {
         return isFirstPage
                 && pageBytes > 0
-                && degree <= maxDegree
                 && nextPagePosition.length == 0
                 && page.getLength() <= NeighborhoodTable.MAX_ENTRY_BYTES;
     }

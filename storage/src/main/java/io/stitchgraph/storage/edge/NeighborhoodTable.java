@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A record has all edges of its node at its version, and the store had no later entry of the node when it was read.
  * Each entry that the store adds raises the last version of its slot. So a record is exact for the versions from its own on,
  * for as long as its slot has no later version.
+ *
+ * <p>The record of a hub has no entries, and only a lower bound of its degree. A degree only grows until the next removal, which
+ * drops the table. So the degree of any record is a lower bound for all later versions, whatever its slot has.
  */
 final class NeighborhoodTable {
     static final int MAX_ENTRY_BYTES = 2048;
@@ -68,15 +71,15 @@ final class NeighborhoodTable {
         int keyOffset = record.skipBytes(keyLength);
         long recordVersion = record.readVarint();
         long degree = record.readVarint();
-        if (recordVersion > version
-                || recordVersion < slots.getAtIndex(JAVA_LONG, getIndex(sourceHash, LAST_VERSION))
-                || !Arrays.equals(bytes, keyOffset, keyOffset + keyLength, key, 0, key.length)) {
+        if (recordVersion > version || !Arrays.equals(bytes, keyOffset, keyOffset + keyLength, key, 0, key.length)) {
             return null;
         }
         if (degree > maxDegree) {
             return Neighborhood.createForHub(maxDegree);
         }
-        return record.getRemaining() > pageBytes ? null : new Neighborhood(degree, record, EdgeView.EMPTY);
+        boolean isExact = (degree == 0 || record.hasRemaining())
+                && recordVersion >= slots.getAtIndex(JAVA_LONG, getIndex(sourceHash, LAST_VERSION));
+        return isExact && record.getRemaining() <= pageBytes ? new Neighborhood(degree, record, EdgeView.EMPTY) : null;
     }
 
     /** Called only by the store's event loop, for each entry that the store adds. */
@@ -85,7 +88,7 @@ final class NeighborhoodTable {
         slots.setAtIndex(JAVA_LONG, index, Math.max(version, slots.getAtIndex(JAVA_LONG, index)));
     }
 
-    /** entries has at most {@link #MAX_ENTRY_BYTES}. */
+    /** entries has at most {@link #MAX_ENTRY_BYTES}, and is empty for a hub. */
     void addRecord(byte[] key, int sourceHash, long version, long degree, ByteWriter entries) {
         var record = new ByteWriter(key.length + entries.getLength() + 2 * Long.BYTES);
         record.writeBytes(key).writeVarint(version).writeVarint(degree);

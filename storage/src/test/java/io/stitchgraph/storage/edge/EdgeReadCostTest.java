@@ -81,6 +81,28 @@ class EdgeReadCostTest {
         assertThat(readNode("node", 4).edges()).isEmpty();
     }
 
+    @Test
+    void readsCachedHubAgainOnlyForHigherCapOlderVersionOrRemoval() {
+        fixture.addBatch(createBatch(1, createStar("hub", 0, MAX_DEGREE)));
+        fixture.addBatch(createBatch(2, createStar("hub", MAX_DEGREE, 2)));
+        fixture.writeCheckpoint("first");
+        loadFilters();
+        assertThat(countReads(() -> assertIsAboveCap("hub", 2))).isPositive();
+        fixture.addBatch(createBatch(3, createStar("hub", MAX_DEGREE + 2, 1)));
+
+        assertThat(countReads(() -> assertIsAboveCap("hub", 3))).isZero();
+
+        assertThat(fixture.readNeighborhoods(List.of("hub"), 2, MAX_DEGREE + 2, Integer.MAX_VALUE, 1)
+                        .getFirst()
+                        .edges())
+                .hasSize(MAX_DEGREE + 2);
+        assertIsAboveCap("hub", 3);
+        assertThat(readNode("hub", 1).edges()).hasSize(MAX_DEGREE);
+        fixture.store.addRemoval(new Removal(4, List.of(new RemovalRule.Nodes(List.of("hub".getBytes(UTF_8))))));
+        assertIsAboveCap("hub", 3);
+        assertThat(readNode("hub", 4).degree()).isZero();
+    }
+
     /** The first read sees neither the later entry, nor a mark of it: that was added before the cache existed. */
     @Test
     void cachesNoNodeThatHasLaterEntry() {
