@@ -95,6 +95,24 @@ def test_path_has_the_reason_of_the_ban_at_a_time(client, create_key):
         client.ban_nodes([node], reason="x" * 257)
 
 
+def test_neighbors_are_paged_in_both_directions_at_one_version(client, create_key):
+    account, card, device = create_key("account"), create_key("card"), create_key("device")
+    version = client.write_edges([(account, card, "paid_with"), (device, account)]).version
+
+    page = client.read_neighbor_page(account, limit=1)
+    client.write_edges([(account, create_key("card"))])
+    last_page = client.read_neighbor_page(cursor=page.next_cursor)
+
+    expected_edges = {(account, card, "paid_with", version), (device, account, "link", version)}
+    assert {*page.edges, *last_page.edges} == expected_edges
+    assert (len(page.edges), page.size, last_page.next_cursor) == (1, 3, None)
+    assert len(client.read_neighbor_page(account).edges) == 3
+    assert set(client.read_neighbor_page(account, version=version).edges) == expected_edges
+    assert client.read_neighbor_page(create_key("absent")).component_id is None
+    with pytest.raises(StitchgraphError, match="cursor cannot be combined with mode"):
+        client.read_neighbor_page(cursor=page.next_cursor, version=version)
+
+
 def test_invalid_keys_are_refused_or_skipped(client, create_key):
     card = create_key("card")
     edges = [(card, None), (card, "address:a\nb"), (card, "name:\ud800"), (card, create_key("device"))]

@@ -13,6 +13,7 @@ from stitchgraph._model import (
     Component,
     ComponentsResult,
     ConnectedResult,
+    EdgePage,
     MemberPage,
     PathResult,
     SearchLimits,
@@ -196,6 +197,28 @@ class AsyncClient:
         )
         response = await self._execute(schema.Request(list_members=listing), "member_page", timeout_seconds)
         return codec.decode_member_page(response.member_page)
+
+    async def read_neighbor_page(
+        self,
+        node: str | None = None,
+        *,
+        cursor: str | None = None,
+        limit: int | None = None,
+        max_lag_millis: int | None = None,
+        version: int | None = None,
+        timeout_seconds: float | None = None,
+    ) -> EdgePage:
+        """Reads the first page of the edges that start or end at `node`, or the page at `cursor`."""
+        if (node is None) == (cursor is None):
+            raise ValueError("exactly one of node and cursor is required")
+        listing = schema.ListNeighbors(
+            node=None if node is None else codec.encode_key(node),
+            cursor=cursor,
+            limit=limit,
+            mode=codec.encode_read_mode(max_lag_millis, version),
+        )
+        response = await self._execute(schema.Request(list_neighbors=listing), "edge_page", timeout_seconds)
+        return codec.decode_edge_page(response.edge_page)
 
     async def read_changes(
         self,

@@ -43,6 +43,7 @@ class Client:
     read_component = _make_blocking(AsyncClient.read_component)
     find_path = _make_blocking(AsyncClient.find_path)
     read_member_page = _make_blocking(AsyncClient.read_member_page)
+    read_neighbor_page = _make_blocking(AsyncClient.read_neighbor_page)
     read_changes = _make_blocking(AsyncClient.read_changes)
 
     def __init__(self, urls: str | Sequence[str], options: ClientOptions = _DEFAULT_OPTIONS) -> None:

@@ -10,6 +10,7 @@ from stitchgraph._model import (
     ChangePage,
     Component,
     Edge,
+    EdgePage,
     MemberPage,
     NearestBan,
     PathEdge,
@@ -82,7 +83,9 @@ def decode_keys(keys: Iterable[bytes]) -> list[str]:
     return [key.decode() for key in keys]
 
 
-def decode_lag(result: schema.Connected | schema.Components | schema.PathResult | schema.MemberPage) -> int | None:
+def decode_lag(
+    result: schema.Connected | schema.Components | schema.PathResult | schema.MemberPage | schema.EdgePage,
+) -> int | None:
     return result.lag_millis if result.HasField("lag_millis") else None
 
 
@@ -101,6 +104,13 @@ def decode_member_page(page: schema.MemberPage) -> MemberPage:
     members = decode_keys(page.members)
     return MemberPage(
         members, page.component_id or None, page.size, page.next_cursor or None, page.version, decode_lag(page)
+    )
+
+
+def decode_edge_page(page: schema.EdgePage) -> EdgePage:
+    edges = list(map(_decode_path_edge, page.edges))
+    return EdgePage(
+        edges, page.component_id or None, page.size, page.next_cursor or None, page.version, decode_lag(page)
     )
 
 

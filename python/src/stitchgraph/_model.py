@@ -26,7 +26,7 @@ class SearchLimits:
 
 
 class PathEdge(NamedTuple):
-    """An edge of a path, as it was written. `version` is None for an edge that only the check itself has written."""
+    """An edge of a path or a page, as it was written. `version` is None if only the check itself has written it."""
 
     source: str
     target: str
@@ -116,6 +116,18 @@ class MemberPage:
     """Only a `next_cursor` of None ends a listing. `component_id` is None if the component does not exist."""
 
     members: Sequence[str]
+    component_id: str | None
+    size: int
+    next_cursor: str | None
+    version: int
+    lag_millis: int | None
+
+
+@dataclass(frozen=True)
+class EdgePage:
+    """Like a MemberPage, with the edges of one node. `component_id` and `size` are those of its component."""
+
+    edges: Sequence[PathEdge]
     component_id: str | None
     size: int
     next_cursor: str | None

@@ -75,6 +75,22 @@ class Edge(_message.Message):
     type: bytes
     def __init__(self, source: _Optional[bytes] = ..., target: _Optional[bytes] = ..., type: _Optional[bytes] = ...) -> None: ...
 
+class EdgePage(_message.Message):
+    __slots__ = ["component_id", "edges", "lag_millis", "next_cursor", "size", "version"]
+    COMPONENT_ID_FIELD_NUMBER: _ClassVar[int]
+    EDGES_FIELD_NUMBER: _ClassVar[int]
+    LAG_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    component_id: str
+    edges: _containers.RepeatedCompositeFieldContainer[PathEdge]
+    lag_millis: int
+    next_cursor: str
+    size: int
+    version: int
+    def __init__(self, edges: _Optional[_Iterable[_Union[PathEdge, _Mapping]]] = ..., component_id: _Optional[str] = ..., size: _Optional[int] = ..., next_cursor: _Optional[str] = ..., version: _Optional[int] = ..., lag_millis: _Optional[int] = ...) -> None: ...
+
 class EdgesWritten(_message.Message):
     __slots__ = ["components", "skipped_edges", "version"]
     COMPONENTS_FIELD_NUMBER: _ClassVar[int]
@@ -126,6 +142,18 @@ class ListMembers(_message.Message):
     mode: ReadMode
     node: bytes
     def __init__(self, node: _Optional[bytes] = ..., component_id: _Optional[str] = ..., cursor: _Optional[str] = ..., limit: _Optional[int] = ..., banned_only: bool = ..., mode: _Optional[_Union[ReadMode, _Mapping]] = ...) -> None: ...
+
+class ListNeighbors(_message.Message):
+    __slots__ = ["cursor", "limit", "mode", "node"]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    MODE_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    cursor: str
+    limit: int
+    mode: ReadMode
+    node: bytes
+    def __init__(self, node: _Optional[bytes] = ..., cursor: _Optional[str] = ..., limit: _Optional[int] = ..., mode: _Optional[_Union[ReadMode, _Mapping]] = ...) -> None: ...
 
 class MemberPage(_message.Message):
     __slots__ = ["component_id", "lag_millis", "members", "next_cursor", "size", "version"]
@@ -254,11 +282,12 @@ class ReadMode(_message.Message):
     def __init__(self, max_lag_millis: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ["find_path", "find_version", "id", "list_members", "read_changes", "read_components", "read_connected", "request_id", "timeout_millis", "write_bans", "write_edges"]
+    __slots__ = ["find_path", "find_version", "id", "list_members", "list_neighbors", "read_changes", "read_components", "read_connected", "request_id", "timeout_millis", "write_bans", "write_edges"]
     FIND_PATH_FIELD_NUMBER: _ClassVar[int]
     FIND_VERSION_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LIST_MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    LIST_NEIGHBORS_FIELD_NUMBER: _ClassVar[int]
     READ_CHANGES_FIELD_NUMBER: _ClassVar[int]
     READ_COMPONENTS_FIELD_NUMBER: _ClassVar[int]
     READ_CONNECTED_FIELD_NUMBER: _ClassVar[int]
@@ -270,6 +299,7 @@ class Request(_message.Message):
     find_version: FindVersion
     id: int
     list_members: ListMembers
+    list_neighbors: ListNeighbors
     read_changes: ReadChanges
     read_components: ReadComponents
     read_connected: ReadConnected
@@ -277,15 +307,16 @@ class Request(_message.Message):
     timeout_millis: int
     write_bans: WriteBans
     write_edges: WriteEdges
-    def __init__(self, id: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., request_id: _Optional[str] = ..., write_edges: _Optional[_Union[WriteEdges, _Mapping]] = ..., write_bans: _Optional[_Union[WriteBans, _Mapping]] = ..., read_connected: _Optional[_Union[ReadConnected, _Mapping]] = ..., read_components: _Optional[_Union[ReadComponents, _Mapping]] = ..., find_path: _Optional[_Union[FindPath, _Mapping]] = ..., find_version: _Optional[_Union[FindVersion, _Mapping]] = ..., read_changes: _Optional[_Union[ReadChanges, _Mapping]] = ..., list_members: _Optional[_Union[ListMembers, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., request_id: _Optional[str] = ..., write_edges: _Optional[_Union[WriteEdges, _Mapping]] = ..., write_bans: _Optional[_Union[WriteBans, _Mapping]] = ..., read_connected: _Optional[_Union[ReadConnected, _Mapping]] = ..., read_components: _Optional[_Union[ReadComponents, _Mapping]] = ..., find_path: _Optional[_Union[FindPath, _Mapping]] = ..., find_version: _Optional[_Union[FindVersion, _Mapping]] = ..., read_changes: _Optional[_Union[ReadChanges, _Mapping]] = ..., list_members: _Optional[_Union[ListMembers, _Mapping]] = ..., list_neighbors: _Optional[_Union[ListNeighbors, _Mapping]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ["bans_written", "change_page", "components", "connected", "edges_written", "error", "id", "member_page", "path_result", "routing", "version_time"]
+    __slots__ = ["bans_written", "change_page", "components", "connected", "edge_page", "edges_written", "error", "id", "member_page", "path_result", "routing", "version_time"]
     BANS_WRITTEN_FIELD_NUMBER: _ClassVar[int]
     CHANGE_PAGE_FIELD_NUMBER: _ClassVar[int]
     COMPONENTS_FIELD_NUMBER: _ClassVar[int]
     CONNECTED_FIELD_NUMBER: _ClassVar[int]
     EDGES_WRITTEN_FIELD_NUMBER: _ClassVar[int]
+    EDGE_PAGE_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     MEMBER_PAGE_FIELD_NUMBER: _ClassVar[int]
@@ -296,6 +327,7 @@ class Response(_message.Message):
     change_page: ChangePage
     components: Components
     connected: Connected
+    edge_page: EdgePage
     edges_written: EdgesWritten
     error: Error
     id: int
@@ -303,7 +335,7 @@ class Response(_message.Message):
     path_result: PathResult
     routing: Routing
     version_time: VersionTime
-    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., edges_written: _Optional[_Union[EdgesWritten, _Mapping]] = ..., bans_written: _Optional[_Union[BansWritten, _Mapping]] = ..., connected: _Optional[_Union[Connected, _Mapping]] = ..., components: _Optional[_Union[Components, _Mapping]] = ..., routing: _Optional[_Union[Routing, _Mapping]] = ..., path_result: _Optional[_Union[PathResult, _Mapping]] = ..., version_time: _Optional[_Union[VersionTime, _Mapping]] = ..., change_page: _Optional[_Union[ChangePage, _Mapping]] = ..., member_page: _Optional[_Union[MemberPage, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., edges_written: _Optional[_Union[EdgesWritten, _Mapping]] = ..., bans_written: _Optional[_Union[BansWritten, _Mapping]] = ..., connected: _Optional[_Union[Connected, _Mapping]] = ..., components: _Optional[_Union[Components, _Mapping]] = ..., routing: _Optional[_Union[Routing, _Mapping]] = ..., path_result: _Optional[_Union[PathResult, _Mapping]] = ..., version_time: _Optional[_Union[VersionTime, _Mapping]] = ..., change_page: _Optional[_Union[ChangePage, _Mapping]] = ..., member_page: _Optional[_Union[MemberPage, _Mapping]] = ..., edge_page: _Optional[_Union[EdgePage, _Mapping]] = ...) -> None: ...
 
 class Routing(_message.Message):
     __slots__ = ["cluster_id", "hash_seed", "server_id", "servers", "shards"]

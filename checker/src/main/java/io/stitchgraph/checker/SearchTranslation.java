@@ -4,14 +4,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import io.stitchgraph.schema.EdgePage;
 import io.stitchgraph.schema.FindPath;
+import io.stitchgraph.schema.ListNeighbors;
 import io.stitchgraph.schema.NearestBan;
 import io.stitchgraph.schema.NearestBanQuery;
 import io.stitchgraph.schema.Path;
 import io.stitchgraph.schema.PathEdge;
 import io.stitchgraph.schema.SearchLimits;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
-/** The part of {@link StreamTranslation} for searches. */
+/** The part of {@link StreamTranslation} for searches and neighbors. */
 final class SearchTranslation {
     private SearchTranslation() {}
 
@@ -30,6 +35,25 @@ final class SearchTranslation {
                 : message;
     }
 
+    static ListNeighbors.Builder translateNeighborQuery(Map<String, String> query) {
+        var message = ListNeighbors.newBuilder();
+        Optional.ofNullable(query.get("node")).map(ByteString::copyFromUtf8).ifPresent(message::setNode);
+        Optional.ofNullable(query.get("cursor")).ifPresent(message::setCursor);
+        Optional.ofNullable(query.get("limit")).map(Integer::parseInt).ifPresent(message::setLimit);
+        return message;
+    }
+
+    static void putEdgePage(ObjectNode object, EdgePage page) {
+        object.put("componentId", page.getComponentId().isEmpty() ? null : page.getComponentId())
+                .put("size", page.getSize())
+                .put("nextCursor", page.getNextCursor().isEmpty() ? null : page.getNextCursor())
+                .put("version", page.getVersion());
+        putEdges(object, page.getEdgesList());
+        if (page.hasLagMillis()) {
+            object.put("lagMillis", page.getLagMillis());
+        }
+    }
+
     static void putNearestBan(ObjectNode object, NearestBan nearestBan) {
         if (nearestBan.hasPath()) {
             putPath(object, nearestBan.getPath());
@@ -46,9 +70,14 @@ final class SearchTranslation {
                 .put("hops", path.getFound() ? Integer.valueOf(path.getEdgesCount()) : null);
         ArrayNode nodes = object.putArray("nodes");
         path.getNodesList().forEach(key -> nodes.add(key.toStringUtf8()));
-        ArrayNode edges = object.putArray("edges");
-        for (PathEdge edge : path.getEdgesList()) {
-            ObjectNode item = edges.addObject()
+        putEdges(object, path.getEdgesList());
+        object.put("skippedHubCount", path.getSkippedHubCount());
+    }
+
+    private static void putEdges(ObjectNode object, List<PathEdge> edges) {
+        ArrayNode items = object.putArray("edges");
+        for (PathEdge edge : edges) {
+            ObjectNode item = items.addObject()
                     .put("source", edge.getSource().toStringUtf8())
                     .put("target", edge.getTarget().toStringUtf8())
                     .put("type", edge.getType().toStringUtf8());
@@ -56,7 +85,6 @@ final class SearchTranslation {
                 item.put("version", edge.getVersion());
             }
         }
-        object.put("skippedHubCount", path.getSkippedHubCount());
     }
 
     private static SearchLimits.Builder translateLimits(JsonNode query) {

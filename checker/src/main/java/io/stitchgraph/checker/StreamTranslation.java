@@ -18,8 +18,15 @@ import java.util.Set;
 /** Translates between the HTTP form of a call, which the history has, and the messages of the streaming protocol. */
 final class StreamTranslation {
     private static final Set<String> PATHS = Set.of(
-            Request.EDGES, Request.BANS, Request.CONNECTED, Request.COMPONENT, Request.COMPONENTS, Request.PATHS);
-    private static final Set<String> PARAMETERS = Set.of("timeoutMillis", "version", "maxLagMillis", "node", "a", "b");
+            Request.EDGES,
+            Request.BANS,
+            Request.CONNECTED,
+            Request.COMPONENT,
+            Request.COMPONENTS,
+            Request.PATHS,
+            Request.NEIGHBORS);
+    private static final Set<String> PARAMETERS =
+            Set.of("timeoutMillis", "version", "maxLagMillis", "node", "a", "b", "cursor", "limit");
 
     private StreamTranslation() {}
 
@@ -68,6 +75,9 @@ final class StreamTranslation {
             }
             case Request.PATHS ->
                 message.setFindPath(SearchTranslation.translatePathQuery(body).setMode(mode));
+            case Request.NEIGHBORS ->
+                message.setListNeighbors(
+                        SearchTranslation.translateNeighborQuery(query).setMode(mode));
             case Request.CONNECTED ->
                 message.setReadConnected(ReadConnected.newBuilder()
                         .setA(ByteString.copyFromUtf8(query.get("a")))
@@ -130,6 +140,7 @@ final class StreamTranslation {
                     body.put("lagMillis", result.getLagMillis());
                 }
             }
+            case EDGE_PAGE -> SearchTranslation.putEdgePage(body, response.getEdgePage());
             case COMPONENTS -> {
                 var result = response.getComponents();
                 if (request.path().equals(Request.COMPONENT) && result.getComponentsCount() == 1) {

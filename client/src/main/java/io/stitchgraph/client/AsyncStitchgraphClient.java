@@ -231,16 +231,14 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
 
     @Override
     public CompletableFuture<Page<VersionedEdge>> readNeighborPage(String node, int limit, ReadMode mode) {
-        return sendGet(
-                () -> appendReadMode("/v1/neighbors?node=" + encodeParameter(node) + "&limit=" + limit, mode),
-                ResponseDecoder::decodeEdgePage);
+        return transport.send(
+                new SearchOperations.ReadNeighborPage(node, /* isCursor= */ false, limit, mode), settings);
     }
 
     @Override
     public CompletableFuture<Page<VersionedEdge>> readNextNeighborPage(String cursor, int limit) {
-        return sendGet(
-                () -> "/v1/neighbors?cursor=" + encodeParameter(cursor) + "&limit=" + limit,
-                ResponseDecoder::decodeEdgePage);
+        return transport.send(
+                new SearchOperations.ReadNeighborPage(cursor, /* isCursor= */ true, limit, ReadMode.FRESH), settings);
     }
 
     /** Completes when the stream begins. Iterate over the reader on another thread, because that blocks. */

@@ -57,16 +57,20 @@ final class SearchCodec {
         return createPath(
                 message.getFound(),
                 message.getNodesList().stream().map(ByteString::toStringUtf8).toList(),
-                message.getEdgesList().stream()
-                        .map(edge -> new VersionedEdge(
-                                edge.getSource().toStringUtf8(),
-                                edge.getTarget().toStringUtf8(),
-                                edge.getType().toStringUtf8(),
-                                edge.getVersion()))
-                        .toList(),
+                decodeEdges(message.getEdgesList()),
                 message.getSkippedHubCount(),
                 message.getReason().isEmpty() ? null : message.getReason(),
                 message.getReference().isEmpty() ? null : message.getReference());
+    }
+
+    static List<VersionedEdge> decodeEdges(List<io.stitchgraph.schema.PathEdge> edges) {
+        return edges.stream()
+                .map(edge -> new VersionedEdge(
+                        edge.getSource().toStringUtf8(),
+                        edge.getTarget().toStringUtf8(),
+                        edge.getType().toStringUtf8(),
+                        edge.getVersion()))
+                .toList();
     }
 
     static NearestBan decodeNearestBan(JsonObject component) {

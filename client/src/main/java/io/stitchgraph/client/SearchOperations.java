@@ -83,6 +83,75 @@ final class SearchOperations {
         }
     }
 
+    /** start is a cursor if isCursor, which requires a fresh mode, and otherwise the node's key. */
+    record ReadNeighborPage(String start, boolean isCursor, int limit, ReadMode mode)
+            implements StreamOperation<Page<VersionedEdge>> {
+        @Override
+        public String getName() {
+            return "readNeighborPage";
+        }
+
+        @Override
+        public Request.Kind getKind() {
+            return Request.Kind.READ;
+        }
+
+        @Override
+        public Request encodeRequest() {
+            return Request.createGet(RequestEncoder.appendReadMode(
+                    "/v1/neighbors?" + (isCursor ? "cursor=" : "node=") + RequestEncoder.encodeParameter(start)
+                            + "&limit=" + limit,
+                    mode));
+        }
+
+        @Override
+        public Page<VersionedEdge> decodeBody(Call.Body body) {
+            return ResponseDecoder.decodeEdgePage(JsonObject.parse(body.bytes()));
+        }
+
+        @Override
+        public boolean isStreamable() {
+            return limit > 0
+                    && limit <= Operations.MAX_STREAMED_ITEMS
+                    && MessageCodec.isEncodable(start)
+                    && MessageCodec.isEncodable(mode);
+        }
+
+        @Override
+        public @Nullable String findRoutingKey() {
+            return isCursor ? null : start;
+        }
+
+        @Override
+        public int getWeight() {
+            return SEARCH_WEIGHT;
+        }
+
+        @Override
+        public void encodeMessage(ProtobufWriter writer) {
+            var message = io.stitchgraph.schema.ListNeighbors.newBuilder().setLimit(limit);
+            if (isCursor) {
+                message.setCursor(start);
+            } else {
+                message.setNode(ByteString.copyFromUtf8(start)).setMode(MessageCodec.encodeMode(mode));
+            }
+            writer.writeMessage(io.stitchgraph.schema.Request.LIST_NEIGHBORS_FIELD_NUMBER, message.build());
+        }
+
+        @Override
+        public Page<VersionedEdge> decodeMessage(Response response) {
+            MessageCodec.requireResult(response, Response.ResultCase.EDGE_PAGE);
+            var page = response.getEdgePage();
+            return new Page<>(
+                    page.getComponentId().isEmpty() ? null : page.getComponentId(),
+                    page.getSize(),
+                    SearchCodec.decodeEdges(page.getEdgesList()),
+                    page.getNextCursor().isEmpty() ? null : page.getNextCursor(),
+                    page.getVersion(),
+                    page.getLagMillis());
+        }
+    }
+
     /** Adds the search of the nearest ban to write. */
     record WriteAndSearch(Operations.WriteEdges<EdgeWriteResult> write, SearchOptions options, ReadMode edgeMode)
             implements StreamOperation<CheckResult> {

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.client.CheckResult;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.NearestBan;
+import io.stitchgraph.client.Page;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.SearchOptions;
+import io.stitchgraph.client.VersionedEdge;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -36,6 +39,8 @@ class SearchCommandsIT extends RestoreTestBase {
 
     @Test
     void matchesBreadthFirstSearchInEveryReadMode() throws Exception {
+        client.warmUp();
+        assertThat(client.isRouted()).isTrue();
         client.writeBans(List.copyOf(BANNED_KEYS), true);
         long firstVersion = writeEdges(90);
         Set<Integer> distances = new TreeSet<>();
@@ -59,8 +64,26 @@ class SearchCommandsIT extends RestoreTestBase {
                         .containsExactlyInAnyOrderElementsOf(listEdgesAt(key, edges));
             }
             checkNearestBan(key, round % 2 == 0 ? ReadMode.FRESH : ReadMode.stale(2000));
+            for (ReadMode mode : List.of(ReadMode.FRESH, ReadMode.stale(2000), ReadMode.pinned(firstVersion))) {
+                checkNeighborPages(key, mode, /* limit= */ 2);
+                checkNeighborPages(key, mode, /* limit= */ 1000);
+            }
         }
         assertThat(distances).contains(NO_PATH).hasSizeGreaterThan(2);
+    }
+
+    /** A small limit uses the stream, and a large one HTTP. */
+    private void checkNeighborPages(String key, ReadMode mode, int limit) {
+        List<VersionedEdge> edges = new ArrayList<>();
+        Page<VersionedEdge> page = client.readNeighborPage(key, limit, mode);
+        edges.addAll(page.items());
+        while (page.nextCursor() != null) {
+            page = client.readNextNeighborPage(page.nextCursor(), limit);
+            edges.addAll(page.items());
+        }
+        assertThat(edges)
+                .map(edge -> new Edge(edge.source(), edge.target()))
+                .containsExactlyInAnyOrderElementsOf(listEdgesAt(key, listEdges(page.version())));
     }
 
     private void checkNearestBan(String key, ReadMode mode) {

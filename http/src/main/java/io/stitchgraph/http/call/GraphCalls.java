@@ -1,6 +1,7 @@
 package io.stitchgraph.http.call;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.keys.KeyValidator;
@@ -187,6 +188,16 @@ public final class GraphCalls {
             ReadMode mode,
             Read.Format<Page<byte[]>> format) {
         readPage(call, start, limit, mode, format, service::listMembers);
+    }
+
+    /** Takes the parameters of {@link #listMembers}. */
+    public void listNeighbors(
+            ApiCall call,
+            Function<ReadMode, ListingStart> start,
+            int limit,
+            ReadMode mode,
+            Read.Format<Page<VersionedEdge>> format) {
+        readPage(call, start, limit, mode, format, service::listNeighbors);
     }
 
     public <T> void readPage(

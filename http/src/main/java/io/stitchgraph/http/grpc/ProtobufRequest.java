@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors;
 import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.stitchgraph.core.BanNote;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Decodes and validates one Request of the schema: first its envelope, then its call. Like {@code JsonReader} it
@@ -55,7 +57,7 @@ final class ProtobufRequest {
 
     record PathRead(PathQuery query, ReadMode mode) {}
 
-    record MemberRead(Function<ReadMode, ListingStart> start, int limit, ReadMode mode) {}
+    record PageRead(Function<ReadMode, ListingStart> start, int limit, ReadMode mode) {}
 
     private interface Decoder<T> {
         T decode() throws IOException;
@@ -129,7 +131,8 @@ final class ProtobufRequest {
                             Request.FIND_VERSION_FIELD_NUMBER,
                             Request.FIND_PATH_FIELD_NUMBER,
                             Request.READ_CHANGES_FIELD_NUMBER,
-                            Request.LIST_MEMBERS_FIELD_NUMBER -> skipCall(field);
+                            Request.LIST_MEMBERS_FIELD_NUMBER,
+                            Request.LIST_NEIGHBORS_FIELD_NUMBER -> skipCall(field);
                     default -> throw createUnknownFieldRefusal("the request");
                 }
             }
@@ -353,14 +356,15 @@ final class ProtobufRequest {
         });
     }
 
-    MemberRead readMemberRead() {
+    /** Reads the call of any listing. Each has the fields of ListMembers that schema has, with the same numbers. */
+    PageRead readPageRead(String callName, Descriptors.Descriptor schema) {
         return decodeCall(() -> {
             List<BiFunction<Boolean, ReadMode, ListingStart>> starts = new ArrayList<>();
             long limit = GraphCalls.DEFAULT_PAGE_LIMIT;
             boolean bannedOnly = false;
             ReadMode mode = ReadMode.FRESH;
             for (int field = nextField(); field != 0; field = nextField()) {
-                switch (field) {
+                switch (schema.findFieldByNumber(field) == null ? 0 : field) {
                     case ListMembers.NODE_FIELD_NUMBER -> {
                         byte[] key = checkText(readBytes("node"), KeyValidator.MAX_KEY_BYTES, "node", NO_INDEX, "");
                         starts.add((filter, readMode) -> new ListingStart.Node(key, filter, readMode));
@@ -376,20 +380,23 @@ final class ProtobufRequest {
                     case ListMembers.LIMIT_FIELD_NUMBER -> limit = readNumber("limit", 1, GraphCalls.MAX_PAGE_LIMIT);
                     case ListMembers.BANNED_ONLY_FIELD_NUMBER -> bannedOnly = readVarint("banned_only") != 0;
                     case ListMembers.MODE_FIELD_NUMBER -> mode = readMode();
-                    default -> throw createUnknownFieldRefusal("list_members");
+                    default -> throw createUnknownFieldRefusal(callName);
                 }
             }
             if (starts.size() != 1) {
-                throw ApiException.createInvalidArgument(
-                        "list_members must have exactly one of node, component_id and cursor");
+                throw ApiException.createInvalidArgument(callName + " must have exactly one of "
+                        + schema.getOneofs().getFirst().getFields().stream()
+                                .map(Descriptors.FieldDescriptor::getName)
+                                .collect(Collectors.joining(", ")));
             }
             boolean filter = bannedOnly;
             Function<ReadMode, ListingStart> start =
                     readMode -> starts.getFirst().apply(filter, readMode);
             if (start.apply(mode) instanceof ListingStart.Cursor && (bannedOnly || !(mode instanceof ReadMode.Fresh))) {
-                throw ApiException.createInvalidArgument("cursor cannot be combined with banned_only or mode");
+                throw ApiException.createInvalidArgument(
+                        "cursor cannot be combined with " + (bannedOnly ? "banned_only" : "mode"));
             }
-            return new MemberRead(start, (int) limit, mode);
+            return new PageRead(start, (int) limit, mode);
         });
     }
 

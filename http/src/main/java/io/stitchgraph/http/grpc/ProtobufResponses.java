@@ -142,6 +142,22 @@ final class ProtobufResponses {
         });
     }
 
+    static Read.Format<Page<VersionedEdge>> createEdgePageFormat(long id) {
+        return new Read.Format<>(page -> page.items().size(), (page, lagMeter) -> {
+            var message = io.stitchgraph.schema.EdgePage.newBuilder()
+                    .setComponentId(Objects.requireNonNullElse(page.componentId(), ""))
+                    .setSize(page.size())
+                    .setNextCursor(Objects.requireNonNullElse(page.nextCursor(), ""))
+                    .setVersion(page.stamp().version());
+            page.items().forEach(edge -> message.addEdges(convertEdge(edge)));
+            long lagMillis = lagMeter.applyAsLong(page.stamp());
+            if (lagMillis != ReadStamp.NO_LAG) {
+                message.setLagMillis((int) lagMillis);
+            }
+            return encodeResponse(id, Response.newBuilder().setEdgePage(message));
+        });
+    }
+
     static ByteBuf encodeChangePage(long id, ChangePage page) {
         var message = io.stitchgraph.schema.ChangePage.newBuilder()
                 .setResolvedVersion(page.resolvedVersion())
@@ -242,14 +258,17 @@ final class ProtobufResponses {
                 .setReference(path.banNote().reference())
                 .setSkippedHubCount(path.skippedHubCount());
         path.nodes().forEach(key -> message.addNodes(UnsafeByteOperations.unsafeWrap(key)));
-        for (VersionedEdge edge : path.edges()) {
-            var pathEdge = message.addEdgesBuilder()
-                    .setSource(UnsafeByteOperations.unsafeWrap(edge.edge().source()))
-                    .setTarget(UnsafeByteOperations.unsafeWrap(edge.edge().target()))
-                    .setType(UnsafeByteOperations.unsafeWrap(edge.edge().type()));
-            if (edge.version() != GraphPath.NO_VERSION) {
-                pathEdge.setVersion(edge.version());
-            }
+        path.edges().forEach(edge -> message.addEdges(convertEdge(edge)));
+        return message;
+    }
+
+    private static io.stitchgraph.schema.PathEdge.Builder convertEdge(VersionedEdge edge) {
+        var message = io.stitchgraph.schema.PathEdge.newBuilder()
+                .setSource(UnsafeByteOperations.unsafeWrap(edge.edge().source()))
+                .setTarget(UnsafeByteOperations.unsafeWrap(edge.edge().target()))
+                .setType(UnsafeByteOperations.unsafeWrap(edge.edge().type()));
+        if (edge.version() != GraphPath.NO_VERSION) {
+            message.setVersion(edge.version());
         }
         return message;
     }

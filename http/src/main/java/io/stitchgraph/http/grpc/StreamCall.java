@@ -12,6 +12,8 @@ import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.RequestHead;
 import io.stitchgraph.http.request.Route;
+import io.stitchgraph.schema.ListMembers;
+import io.stitchgraph.schema.ListNeighbors;
 import io.stitchgraph.schema.Request;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -109,6 +111,7 @@ final class StreamCall extends ApiCall {
             case Request.FIND_VERSION_FIELD_NUMBER -> Route.VERSION;
             case Request.READ_CHANGES_FIELD_NUMBER -> Route.CHANGES;
             case Request.LIST_MEMBERS_FIELD_NUMBER -> Route.MEMBERS;
+            case Request.LIST_NEIGHBORS_FIELD_NUMBER -> Route.NEIGHBORS;
             default -> throw ApiException.createInvalidArgument("call is required");
         };
         authorizeCall(stream.getValidSession());
@@ -159,9 +162,14 @@ final class StreamCall extends ApiCall {
                         page -> encodeAndSend(
                                 page.events().size(), () -> ProtobufResponses.encodeChangePage(id, page)));
             case MEMBERS -> {
-                ProtobufRequest.MemberRead read = request.readMemberRead();
+                ProtobufRequest.PageRead read = request.readPageRead("list_members", ListMembers.getDescriptor());
                 calls.listMembers(
                         this, read.start(), read.limit(), read.mode(), ProtobufResponses.createMemberFormat(id));
+            }
+            case NEIGHBORS -> {
+                ProtobufRequest.PageRead read = request.readPageRead("list_neighbors", ListNeighbors.getDescriptor());
+                calls.listNeighbors(
+                        this, read.start(), read.limit(), read.mode(), ProtobufResponses.createEdgePageFormat(id));
             }
             default -> throw new IllegalStateException("route=" + route + " is not a call of the stream");
         }
