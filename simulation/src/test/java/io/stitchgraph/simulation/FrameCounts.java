@@ -34,6 +34,10 @@ final class FrameCounts {
         return messageCount;
     }
 
+    double getFrameCount(String type) {
+        return countsByType.getOrDefault(type, 0.0);
+    }
+
     void addFrame(byte[] frame) {
         if (FrameRouter.isIndirectFrame(frame, frame.length)) {
             countsByType.merge("Indirect", 1.0, Double::sum);

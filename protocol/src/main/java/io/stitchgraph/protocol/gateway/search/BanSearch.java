@@ -22,6 +22,9 @@ final class BanSearch {
     private static final long UNKNOWN_VERSION = -1;
     private static final int MAX_EARLY_LOOKUPS = 256;
 
+    /** This few lookups after a slice cost less than the slice, so they do not wait for a turn of their own. */
+    private static final int MAX_UNSCHEDULED_LOOKUPS = 4;
+
     private final Traversal traversal;
     private final BreadthFirstSearch levels;
     private final VisitedNodes nodes;
@@ -112,6 +115,8 @@ final class BanSearch {
             advanceSearch();
         } else if (earlyReader != null && candidates.equals(earlyCandidates)) {
             earlyReader.readAt(banVersion, states -> handleStates(candidates, candidates.size(), states));
+        } else if (candidates.size() <= MAX_UNSCHEDULED_LOOKUPS) {
+            createReader(candidates).readAt(banVersion, states -> handleStates(candidates, candidates.size(), states));
         } else {
             traversal.scheduleSlice(
                     candidates.size(),

@@ -82,7 +82,7 @@ final class Traversal {
             reader.readSlice(remainingCount, ReadPriority.URGENT, () -> {});
         } else if (isCheck) {
             if (windowShare == null) {
-                windowShare = services.readWindow().new Share(request);
+                windowShare = services.readWindow().new Share(request, remainingCount);
             }
             int count = takeSlice(remainingCount, /* isBesideChecks= */ true);
             windowShare.submitSlice(count, onEnd -> reader.readSlice(count, ReadPriority.LOW, onEnd));
