@@ -27,6 +27,7 @@ import io.stitchgraph.testkit.SimulatedDisk;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -436,6 +437,37 @@ class RetentionTest {
     }
 
     @Test
+    void repeatsACancelledRetentionOfHistoryDaysOnAnIdleCluster() {
+        long version = removals.writeEdges(createStar("hub:", 10));
+        client.getVersions().recordRetentionRequest(version + 2);
+        // The retention waits for this removal. Neither makes a version before its cancellation.
+        removals.dropCalls(call -> call instanceof StageRequest.Reserve);
+        removals.startRemoval(Selection.selectNodes(List.of("hub:"), /* blocks= */ false));
+        removals.<Settings>callOperations((operations, callback) -> operations.changeSettings(
+                        Map.of(Setting.HISTORY_DAYS, OptionalDouble.of(5.0 / 86_400)),
+                        DEFAULT_TIMEOUT_MILLIS,
+                        callback))
+                .getResult();
+        script.runFor(Duration.ofSeconds(7));
+        List<OperationRecord> records = listOperations();
+        assertThat(records).hasSize(2).noneMatch(OperationRecord::isEnded);
+
+        for (OperationRecord record : records.stream()
+                .sorted(Comparator.comparingLong(OperationRecord::id).reversed())
+                .toList()) {
+            removals.<Optional<OperationStatus>>callOperations((operations, callback) -> operations.cancelOperation(
+                            record.formatPublicId(), "cancelled", DEFAULT_TIMEOUT_MILLIS, callback))
+                    .getResult();
+        }
+        assertThat(listOperations())
+                .filteredOn(record -> record.state() == OperationRecord.State.FAILED)
+                .hasSize(2);
+        script.runFor(Duration.ofSeconds(30));
+
+        assertThat(script.cluster.getStatuses()).allMatch(status -> status.oldestVersion() == version);
+    }
+
+    @Test
     void freesTheMemoryOfRemovedNodes() {
         removals.loadEdges(createStar("hub:", 20_000));
         long loadedBytes = sumLabelBytes();
@@ -479,6 +511,16 @@ class RetentionTest {
         runRetention(version);
 
         assertThat(sumLabelBytes()).isLessThan(fullBytes / 10);
+    }
+
+    private List<OperationRecord> listOperations() {
+        return removals
+                .<List<OperationStatus>>callOperations(
+                        (operations, callback) -> operations.listOperations(DEFAULT_TIMEOUT_MILLIS, callback))
+                .getResult()
+                .stream()
+                .map(OperationStatus::record)
+                .toList();
     }
 
     private void limitFreeMemory(long freeBytes) {

@@ -51,9 +51,11 @@ final class RetentionScheduler {
         if (oldest != null
                 && oldest.version() > Math.max(keptVersion, state.getMetadata().getOldestVersion())) {
             long version = oldest.version();
+            // A start with the name of a cancelled retention would count as its repeat.
+            String name = "historyDays %d at revision %d"
+                    .formatted(version, state.getOperations().revision());
             operations.logOwnChange(new OperationChange.Start(
-                    new OperationRecord.Definition(
-                            OperationKind.RETENTION, "historyDays " + version, Long.hashCode(version), version, 0),
+                    new OperationRecord.Definition(OperationKind.RETENTION, name, Long.hashCode(version), version, 0),
                     null));
         }
     }
