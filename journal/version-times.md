@@ -21,6 +21,20 @@ The tolerance is wide because a delayed report looks like a clock that is behind
 
 If most clocks are wrong, nothing can tell. When they return from more than a day ahead, the future times are set to the present. A clock before the first sample corrects nothing, so a machine that boots in 1970 destroys no times.
 
+### Two clocks that disagree
+
+With two readings that disagreed, the leader first took the earlier one after 2 s, because an early "now" deletes nothing. But it also gave new versions that time. With one of three servers down and a clock
+100 days behind, the third server's return made edges of 20 s look 100 days old, and both `edgeLifetimeDays` and `historyDays` deleted them (`ExpiryTest.deletesNothingEarlyByOneOfTwoClocksThatIsBehind`). The last
+sample rules out only a clock that is before it. At an upgrade there is none, and after an outage a clock that stood still is not before it.
+
+| Option | Outcome |
+| --- | --- |
+| The later reading for versions, the earlier one for deletion | Deletes nothing early, but one clock that is years ahead freezes the times, for good if it made the first sample. Not built. |
+| The reading that continues the last agreed median | A new leader has none, and a suspended machine continues it exactly. Not built. |
+| **Neither** | Reads of times fail until a third clock reports. The commits wait in memory, at most 4,096 of them, and a change of the leader rounds their times up. |
+
+A waiting commit's age is now also bounded by the monotonic clock. Otherwise, setting the leader's clock forward would have moved that commit back by the same step.
+
 ## Size
 
 Samples of 100 ms for a day, seconds for 30 days and then hours would be 3.4 million, or 54 MB as pairs of longs, in each of the root's checkpoints. They are now immutable chunks of differences at about 3 B a sample,

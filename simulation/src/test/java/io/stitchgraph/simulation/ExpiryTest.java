@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryTest {
@@ -113,6 +114,33 @@ class ExpiryTest {
         script.cluster.getServerIds().forEach(id -> script.getServer(id).setWallClockError(Duration.ofDays(34)));
         script.runFor(Duration.ofSeconds(20));
         assertThat(script.readNode(0, "hub").size()).isZero();
+    }
+
+    /**
+     * After an outage, two of three servers return, and one has a clock that stood still. Its reading is not before any
+     * version's time, like that of any clock at an upgrade.
+     */
+    @ParameterizedTest
+    @CsvSource({"0, EDGE_LIFETIME_DAYS", "1, EDGE_LIFETIME_DAYS", "0, HISTORY_DAYS", "1, HISTORY_DAYS"})
+    void deletesNothingEarlyByOneOfTwoClocksThatIsBehind(int wrongId, Setting setting) {
+        changeSetting(setting, Duration.ofDays(30).toSeconds());
+        script.cluster.getServerIds().forEach(id -> script.getServer(id).crash());
+        Duration outage = Duration.ofDays(100);
+        script.cluster
+                .getServerIds()
+                .forEach(id -> script.getServer(id).setWallClockError(id == wrongId ? Duration.ZERO : outage));
+        List.of(0, 1).forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(10));
+        long version = removals.writeEdges(createStar("hub", 10));
+        script.runFor(Duration.ofSeconds(10));
+        removals.writeEdges(createStar("later", 10));
+        script.runFor(Duration.ofSeconds(10));
+
+        script.cluster.startServer(2);
+        script.runFor(Duration.ofSeconds(30));
+
+        assertThat(script.readNode(0, "hub").size()).isEqualTo(11);
+        assertThat(script.cluster.getStatuses()).allMatch(status -> status.oldestVersion() < version);
     }
 
     /** Each renewal is followed by enough writes for merges, before the round that has to find it. */

@@ -135,16 +135,21 @@ final class ScriptedRemovals {
     void dropMessages(Predicate<Message> isDropped) {
         droppedCount = 0;
         script.cluster.getNetwork().setFilter((_, _, frame) -> {
-            var reader = new ByteReader(frame);
-            reader.readByte(); // The wire version.
-            while (reader.hasRemaining()) {
-                if (isDropped.test(MessageCodec.decode(reader, Message.class))) {
-                    droppedCount++;
-                    return false;
-                }
-            }
-            return true;
+            boolean isDroppedFrame = containsMessage(frame, isDropped);
+            droppedCount += isDroppedFrame ? 1 : 0;
+            return !isDroppedFrame;
         });
+    }
+
+    static boolean containsMessage(byte[] frame, Predicate<Message> condition) {
+        var reader = new ByteReader(frame);
+        reader.readByte(); // The wire version.
+        while (reader.hasRemaining()) {
+            if (condition.test(MessageCodec.decode(reader, Message.class))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void dropCalls(Predicate<GroupRequest> isDropped) {

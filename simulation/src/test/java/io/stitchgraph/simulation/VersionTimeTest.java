@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.VersionTime;
+import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionTimeTest {
@@ -91,6 +93,28 @@ class VersionTimeTest {
         checkTimes(20);
     }
 
+    /** The first time has no earlier one to contradict a clock, in a new cluster as at an upgrade. */
+    @ParameterizedTest
+    @CsvSource({"0, 1, -P1000D", "1, 2, -P1000D", "2, 0, -P1000D", "2, 1, -P1000D", "0, 1, P1000D", "2, 0, P1000D"})
+    void takesTheFirstTimeFromNeitherOfTwoClocksThatDisagree(int wrongId, int silentId, Duration error) {
+        var cluster = new GraphCluster(1, script.cluster.getSettings(), 0);
+        var client = new RecordingClient(cluster);
+        cluster.getServer(wrongId).setWallClockError(error);
+        // The third server takes part in the creation, but its clock is never reported.
+        cluster.setIndirectRoutes(false);
+        cluster.getNetwork().setFilter((senderId, _, frame) -> senderId != silentId || !hasReports(frame));
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+        // This step of the clock must not shift the times that wait for their conversion.
+        cluster.getServer(wrongId).setWallClockError(Duration.ZERO);
+        cluster.getScheduler().runFor(Duration.ofSeconds(5));
+
+        assertThat(readTime(client, 0))
+                .isBetween(
+                        SimulatedServer.toEpochMillis(0),
+                        SimulatedServer.toEpochMillis(cluster.getScheduler().getNanoTime()));
+    }
+
     @Test
     void neverDecreasesTimesWhenAllClocksGoBack() {
         writeEdges(1);
@@ -123,6 +147,10 @@ class VersionTimeTest {
                         .getResult()
                         .version())
                 .isEqualTo(script.firstVersion);
+    }
+
+    private static boolean hasReports(byte[] frame) {
+        return ScriptedRemovals.containsMessage(frame, MonitorMessage.Reports.class::isInstance);
     }
 
     private void setClockErrors(Duration error) {
@@ -158,8 +186,11 @@ class VersionTimeTest {
     }
 
     private long readTime(long version) {
-        return script.client
-                .retryCall(() -> script.client.<VersionTime>sendCall(
+        return readTime(script.client, version);
+    }
+
+    private static long readTime(RecordingClient client, long version) {
+        return client.retryCall(() -> client.<VersionTime>sendCall(
                         "readTime",
                         0,
                         DEFAULT_TIMEOUT_MILLIS,

@@ -25,14 +25,14 @@ final class ClusterClock {
     private static final long REPORT_TIMEOUT_NANOS = 2000 * MILLISECOND;
 
     private final ServerContext context;
-    private final long startNanos;
     private long medianMillis = UNKNOWN;
     private long medianNanos;
     private boolean hasLoggedError;
+    private boolean hasLoggedAmbiguity;
 
     ClusterClock(ServerContext context) {
         this.context = context;
-        startNanos = context.getNanoTime();
+        medianNanos = context.getNanoTime();
     }
 
     long readOwnMillis() {
@@ -62,7 +62,8 @@ final class ClusterClock {
 
     /**
      * Takes the median once there are as many readings as a majority of the root has. If two middle readings disagree, it
-     * waits for more, and then takes the earlier one unless that is before lastSampleMillis.
+     * takes the later one if the earlier one is before lastSampleMillis. Otherwise either may be wrong, and it takes none:
+     * the later one would delete old data early, and the earlier one new data, once the clock is corrected.
      *
      * @param readings what the clock of each server with a recent report shows now, in epoch milliseconds
      */
@@ -73,10 +74,16 @@ final class ClusterClock {
         long[] sorted = Arrays.stream(readings).sorted().toArray();
         long lowerMillis = sorted[(sorted.length - 1) / 2];
         long upperMillis = sorted[sorted.length / 2];
-        boolean isAmbiguous = upperMillis - lowerMillis > TOLERANCE_MILLIS;
-        if (!isAmbiguous || context.getNanoTime() - startNanos >= REPORT_TIMEOUT_NANOS) {
-            medianMillis = Math.max(0, lowerMillis + TOLERANCE_MILLIS < lastSampleMillis ? upperMillis : lowerMillis);
+        boolean isLowerWrong = lowerMillis + TOLERANCE_MILLIS < lastSampleMillis;
+        if (isLowerWrong || upperMillis - lowerMillis <= TOLERANCE_MILLIS) {
+            medianMillis = Math.max(0, isLowerWrong ? upperMillis : lowerMillis);
             medianNanos = context.getNanoTime();
+        } else if (!hasLoggedAmbiguity && context.getNanoTime() - medianNanos > REPORT_TIMEOUT_NANOS) {
+            hasLoggedAmbiguity = true;
+            LOGGER.warn(
+                    "Half of the servers' clocks show {} or earlier, and half {} or later. Reads of times, expiry and historyDays wait until a clock is corrected or another server reports",
+                    Instant.ofEpochMilli(lowerMillis),
+                    Instant.ofEpochMilli(upperMillis));
         }
     }
 }

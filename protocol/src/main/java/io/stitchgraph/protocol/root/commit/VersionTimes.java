@@ -1,5 +1,8 @@
 package io.stitchgraph.protocol.root.commit;
 
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+import static io.stitchgraph.protocol.root.state.TimeSamples.RESOLUTION_MILLIS;
+
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.VersionTime;
@@ -16,6 +19,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +33,24 @@ public final class VersionTimes {
     /** A caller's clock may be slightly ahead, so a time this close waits instead of being refused. */
     private static final long MAX_WAIT_MILLIS = 250;
 
+    /** Beyond this count, every second commit is dropped from unconverted, and gets the time of the next one. */
+    private static final int MAX_UNCONVERTED_COUNT = 4096;
+
+    /** A commit by this server's wall clock and by its monotonic clock. */
+    private record Commit(long version, long ownMillis, long nanos) {}
+
+    private final ServerContext context;
     private final RootState state;
     private final ClusterClock clock;
 
     /** Commit times that the state lacks, by the cluster's clock. */
     private final List<VersionTime> unlogged;
 
-    /** Later commit times, by this server's clock, while the cluster's is unknown. */
-    private final List<VersionTime> unconverted = new ArrayList<>();
+    /** Later commits, while the cluster's clock is unknown. */
+    private List<Commit> unconverted = new ArrayList<>();
 
     VersionTimes(ServerContext context, RootState state) {
+        this.context = context;
         this.state = state;
         clock = new ClusterClock(context);
         unlogged = new ArrayList<>(state.getTimes().listAppendTimes());
@@ -171,8 +184,16 @@ public final class VersionTimes {
     }
 
     private void recordCommit() {
-        TimeSamples.appendThinned(
-                unconverted, new VersionTime(state.getVersion(), clock.readOwnMillis()), TimeSamples.RESOLUTION_MILLIS);
+        long ownMillis = clock.readOwnMillis();
+        if (!unconverted.isEmpty()
+                && unconverted.getLast().ownMillis() / RESOLUTION_MILLIS == ownMillis / RESOLUTION_MILLIS) {
+            unconverted.removeLast();
+        } else if (unconverted.size() == MAX_UNCONVERTED_COUNT) {
+            unconverted = IntStream.range(0, MAX_UNCONVERTED_COUNT / 2)
+                    .mapToObj(index -> unconverted.get(2 * index + 1))
+                    .collect(Collectors.toCollection(ArrayList::new));
+        }
+        unconverted.add(new Commit(state.getVersion(), ownMillis, context.getNanoTime()));
     }
 
     /** Returns the reading of the cluster's clock with which it has emptied unconverted, or UNKNOWN. */
@@ -180,12 +201,14 @@ public final class VersionTimes {
         long clockMillis = clock.readEpochMillis();
         if (clockMillis != ClusterClock.UNKNOWN && !unconverted.isEmpty()) {
             long ownMillis = clock.readOwnMillis();
-            for (VersionTime sample : unconverted) {
-                long commitMillis = clockMillis - Math.max(0, ownMillis - sample.epochMillis());
+            for (Commit commit : unconverted) {
+                // A forward step of the wall clock must not make the commit older.
+                long maxAgeMillis = Math.ceilDiv(context.getNanoTime() - commit.nanos(), MILLISECOND);
+                long commitMillis = clockMillis - Math.clamp(ownMillis - commit.ownMillis(), 0, maxAgeMillis);
                 TimeSamples.appendThinned(
                         unlogged,
-                        new VersionTime(sample.version(), Math.max(commitMillis, getLastMillis(clockMillis))),
-                        TimeSamples.RESOLUTION_MILLIS);
+                        new VersionTime(commit.version(), Math.max(commitMillis, getLastMillis(clockMillis))),
+                        RESOLUTION_MILLIS);
             }
             unconverted.clear();
         }
