@@ -42,8 +42,8 @@ public final class BulkLoad {
     private final int maxConcurrentRequests;
     private final Semaphore requestPermits;
     private final BatchLimiter gate;
-    /** Without these, all requests in flight would gather at the slowest shard. */
-    private final Map<Integer, Semaphore> permitsByShard = new ConcurrentHashMap<>();
+    /** These keep the requests from overloading the slowest shard. Its further batches wait here, and hold requestPermits. */
+    private final Map<Integer, RequestWindow> windowsByShard = new ConcurrentHashMap<>();
 
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private final AtomicLong skippedCount = new AtomicLong();
@@ -191,13 +191,13 @@ public final class BulkLoad {
     /** Edges whose sources are on one shard. */
     private static final class Batch {
         final byte[] bytes;
-        final Semaphore shardPermits;
+        final RequestWindow window;
         int length;
         int edgeCount;
         String routingKey = "";
 
-        Batch(int capacity, Semaphore shardPermits) {
-            this.shardPermits = shardPermits;
+        Batch(int capacity, RequestWindow window) {
+            this.window = window;
             bytes = new byte[capacity];
         }
     }
@@ -214,7 +214,7 @@ public final class BulkLoad {
             this.allowPlaceholders = allowPlaceholders;
         }
 
-        /** Blocks while too many requests are in flight. The servers validate the edge when its batch arrives. */
+        /** Blocks while too many batches are unacknowledged. The servers validate the edge when its batch arrives. */
         public void write(String source, String target, String type) {
             int sourceEnd = putText("source", source, 0);
             int length = putText("type", type, putText("target", target, sourceEnd));
@@ -224,11 +224,10 @@ public final class BulkLoad {
             if (batch == null) {
                 batch = new Batch(
                         Math.min(BATCH_BYTES, MAX_WRITER_BYTES / batches.length),
-                        permitsByShard.computeIfAbsent(
+                        windowsByShard.computeIfAbsent(
                                 shardId,
-                                key -> new Semaphore(
-                                        Math.max(MIN_REQUESTS_PER_SHARD, maxConcurrentRequests / batches.length),
-                                        true)));
+                                key -> new RequestWindow(
+                                        Math.max(MIN_REQUESTS_PER_SHARD, maxConcurrentRequests / batches.length))));
                 batches[shardId] = batch;
             } else if (batch.length + length > batch.bytes.length) {
                 sendBatch(batch);
@@ -255,21 +254,16 @@ public final class BulkLoad {
 
         private void sendBatch(Batch batch) {
             throwIfFailed();
-            acquirePermit(batch.shardPermits);
-            try {
-                acquirePermit(requestPermits);
-            } catch (StitchgraphException e) {
-                batch.shardPermits.release();
-                throw e;
-            }
+            acquirePermit(requestPermits);
             int edgeCount = batch.edgeCount;
             byte[] body = Arrays.copyOf(batch.bytes, batch.length);
             String routingKey = batch.routingKey;
             batch.length = 0;
             batch.edgeCount = 0;
             requests.removeIf(CompletableFuture::isDone);
-            requests.add(gate.sendBatch(() ->
-                            client.stageEdges(getOperationId(), body, routingKey, allowPlaceholders, skippedCount))
+            requests.add(batch.window
+                    .sendRequest(() -> gate.sendBatch(() ->
+                            client.stageEdges(getOperationId(), body, routingKey, allowPlaceholders, skippedCount)))
                     .whenComplete((batchReceipts, error) -> {
                         if (error == null) {
                             addReceipts(batchReceipts);
@@ -279,7 +273,6 @@ public final class BulkLoad {
                             failure.compareAndSet(null, error);
                         }
                         requestPermits.release();
-                        batch.shardPermits.release();
                     }));
         }
 

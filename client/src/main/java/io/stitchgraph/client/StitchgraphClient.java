@@ -398,7 +398,7 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
      * Starts the bulk load that part names, or joins it. Its batches are slower than checks, so use a client of its own,
      * with a timeout of about a minute and a failover delay of a few seconds.
      *
-     * @param maxConcurrentRequests the batches of 128 KiB in flight; 64 suit most clusters
+     * @param maxConcurrentRequests the unacknowledged batches of 128 KiB; 64 suit up to 20 shards, and three for each shard suit more
      */
     public BulkLoad startLoad(LoadPart part, int maxConcurrentRequests) {
         ClientOptions.requirePositive("maxConcurrentRequests", maxConcurrentRequests);
