@@ -52,17 +52,6 @@ final class LocalCluster implements AutoCloseable {
                 getUrl(serverId).toString()));
     }
 
-    void setLabelServerCount(int count) throws IOException, InterruptedException {
-        runProcess(List.of(
-                launcher.toString(),
-                "cluster",
-                "set-tiers",
-                "--url",
-                getUrl(0).toString(),
-                "--label-servers",
-                Integer.toString(count)));
-    }
-
     URI getUrl(int serverId) throws IOException {
         return URI.create(readServer(serverId).required("url").asText());
     }

@@ -42,12 +42,6 @@ final class RunCommand implements Callable<Integer> {
     private int serverCount = 5;
 
     @Option(
-            names = "--label-servers",
-            paramLabel = "N",
-            description = "Split the servers into two tiers. Default: no tiers.")
-    private int labelServerCount;
-
-    @Option(
             names = "--base-port",
             paramLabel = "P",
             description = "Use ports from P to below P + 4N. Default: ${DEFAULT-VALUE}.")
@@ -98,9 +92,6 @@ final class RunCommand implements Callable<Integer> {
         try (cluster;
                 var history = new HistoryFile(historyFile)) {
             cluster.runCommand("start", "--servers", serverCount, "--base-port", basePort);
-            if (labelServerCount > 0) {
-                cluster.setLabelServerCount(labelServerCount);
-            }
             try (var client = new RecordingClient(history, cluster.getUrl(0), null, null, load.isBesideBench)) {
                 var intensity = isShort ? Workload.Intensity.SHORT : Workload.Intensity.FULL;
                 new Recorder(history, client, seed).recordHistory(load.applyTo(intensity), runner -> {

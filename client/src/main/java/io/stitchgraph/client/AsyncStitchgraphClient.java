@@ -469,13 +469,6 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                 json -> json.getLong("placementEpoch"));
     }
 
-    /** See {@link StitchgraphClient#setLabelServerCount}. */
-    public CompletableFuture<Long> setLabelServerCount(int count) {
-        return send(
-                Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/admin/tiers", RequestEncoder.encodeTiers(count)),
-                json -> json.getLong("placementEpoch"));
-    }
-
     /** See {@link StitchgraphClient#finalizeUpgrade}. */
     public CompletableFuture<Integer> finalizeUpgrade() {
         return send(

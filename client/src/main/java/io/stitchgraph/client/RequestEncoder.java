@@ -100,10 +100,6 @@ final class RequestEncoder {
         });
     }
 
-    static byte[] encodeTiers(int labelServerCount) {
-        return encodeObject(json -> json.writeNumberField("labelServerCount", labelServerCount));
-    }
-
     static byte[] encodeRestoreStart(
             long basedOnVersion, @Nullable String clusterId, long exportVersion, boolean isForced) {
         return encodeObject(json -> {

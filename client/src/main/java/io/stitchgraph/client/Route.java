@@ -12,21 +12,10 @@ import org.jspecify.annotations.Nullable;
 record Route(
         boolean isStreamable,
         boolean isWrite,
-        boolean isSearch,
         @Nullable String key,
         @Nullable Endpoint server,
         @Nullable ServerAffinity affinity,
         @Nullable HedgeDelay hedgeDelay) {
-    /** Returns true for a small read or a small write of edges, without a search. */
-    boolean prefersLabelServers() {
-        return hedgeDelay != null && !isSearch;
-    }
-
-    /** Returns false for a write that only its shard's leader can log, wherever that is. */
-    boolean prefersEdgeServers() {
-        return isSearch || (hedgeDelay == null && (!isWrite || key == null));
-    }
-
     /** Returns true for a small write of edges. */
     boolean isEdgeCheck() {
         return isWrite && hedgeDelay != null;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects the server of each attempt: a write goes to the leader of its key's shard, a read to one of its replicas, and
  * anything else round-robin. A server that is unhealthy, marked avoid or in a distant zone is passed over. At some
- * rates, {@link WriteBatcher} decides for the writes of edges. In a cluster with two tiers, checks go to the label servers, and searches and listings to the others. Thread-safe.
+ * rates, {@link WriteBatcher} decides for the writes of edges. Thread-safe.
  */
 final class Router {
     /**
@@ -40,20 +40,12 @@ final class Router {
 
     void setView(View newView) {
         view = newView;
-        ShardMap shardMap = newView.shardMap();
-        batcher.updateState(
-                shardMap != null && shardMap.hasLabelServers()
-                        ? shardMap.getCheckMap().getLeaders()
-                        : newView.candidates(),
-                System.nanoTime());
+        batcher.updateState(newView.candidates(), System.nanoTime());
     }
 
     /** Like {@link #selectEndpoint}, for a call that begins at startNanos. */
     Endpoint selectFirstEndpoint(Route route, long startNanos) {
-        ShardMap shardMap = view.shardMap();
-        boolean leavesLabelTier = route.isSearch() && shardMap != null && shardMap.hasLabelServers();
-        Endpoint batchEndpoint =
-                route.isEdgeCheck() && !leavesLabelTier ? batcher.addWrite(nextLeader, startNanos) : null;
+        Endpoint batchEndpoint = route.isEdgeCheck() ? batcher.addWrite(nextLeader, startNanos) : null;
         return batchEndpoint != null ? batchEndpoint : selectEndpoint(route);
     }
 
@@ -63,11 +55,7 @@ final class Router {
         ShardMap shardMap = current.shardMap();
         Endpoint leader = shardMap == null
                 ? null
-                : findBest(
-                        current,
-                        shardMap.getCheckMap().getLeaders(),
-                        rotationIndex.getAndIncrement(),
-                        endpoint -> false);
+                : findBest(current, shardMap.getLeaders(), rotationIndex.getAndIncrement(), endpoint -> false);
         return leader != null && getRank(current, leader) == BEST_RANK ? leader : null;
     }
 
@@ -102,19 +90,6 @@ final class Router {
 
     private @Nullable Endpoint findBest(View current, Route route, Predicate<Endpoint> isExcluded) {
         ShardMap shardMap = current.shardMap();
-        if (shardMap != null && route.prefersLabelServers()) {
-            return findBest(current, shardMap.getCheckMap(), route, isExcluded);
-        }
-        Endpoint edgeServer = shardMap != null && shardMap.hasLabelServers() && route.prefersEdgeServers()
-                ? findBest(current, shardMap, route, isExcluded.or(shardMap::isLabelServer))
-                : null;
-        return edgeServer != null && getRank(current, edgeServer) == BEST_RANK
-                ? edgeServer
-                : findBest(current, shardMap, route, isExcluded);
-    }
-
-    private @Nullable Endpoint findBest(
-            View current, @Nullable ShardMap shardMap, Route route, Predicate<Endpoint> isExcluded) {
         ShardMap.Shard shard = shardMap == null || route.key() == null ? null : shardMap.findShard(route.key());
         if (shardMap != null && shard != null) {
             Endpoint leader = route.isEdgeCheck() ? shardMap.selectLogLeader(shard) : shard.leader();

@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +23,7 @@ final class ShardMap {
     /** The leaders of fewer shards than the average leader. */
     private final List<Endpoint> spareLeaders;
 
-    private final Set<Endpoint> labelServers;
-
-    /** The same for checks, which differs if the cluster has label servers. */
-    private final ShardMap checkMap;
-
     ShardMap(Routing routing, Map<Integer, Endpoint> endpointsById) {
-        labelServers = routing.getShardsList().stream()
-                .flatMap(shard -> shard.getLabelServersList().stream())
-                .map(endpointsById::get)
-                .filter(Objects::nonNull)
-                .collect(Collectors.toSet());
-        checkMap = hasLabelServers() ? new ShardMap(substituteLabelServers(routing), endpointsById) : this;
         hasher = Hashing.komihash5_0(routing.getHashSeed());
         Map<Integer, Long> shardCountsByLeader = routing.getShardsList().stream()
                 .collect(Collectors.groupingBy(Routing.Shard::getLeader, Collectors.counting()));
@@ -58,29 +46,6 @@ final class ShardMap {
                                 .filter(Objects::nonNull)
                                 .toList()))
                 .toList();
-    }
-
-    private static Routing substituteLabelServers(Routing routing) {
-        Routing.Builder builder = routing.toBuilder();
-        for (Routing.Shard.Builder shard : builder.getShardsBuilderList()) {
-            List<Integer> serverIds = List.copyOf(shard.getLabelServersList());
-            if (!serverIds.isEmpty()) {
-                shard.clear().setLeader(serverIds.get(0)).addAllReplicas(serverIds);
-            }
-        }
-        return builder.build();
-    }
-
-    boolean hasLabelServers() {
-        return !labelServers.isEmpty();
-    }
-
-    boolean isLabelServer(Endpoint endpoint) {
-        return labelServers.contains(endpoint);
-    }
-
-    ShardMap getCheckMap() {
-        return checkMap;
     }
 
     @Nullable

@@ -517,11 +517,6 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.removeServer(serverId));
     }
 
-    /** Sets how many servers get the checks, or all if count is 0, and returns the new placement epoch. Needs the admin token. */
-    public long setLabelServerCount(int count) {
-        return transport.await(() -> async.setLabelServerCount(count));
-    }
-
     /** Ends a rolling upgrade, after which no server can be rolled back, and returns the cluster version. Needs the admin token. */
     public int finalizeUpgrade() {
         return transport.await(async::finalizeUpgrade);

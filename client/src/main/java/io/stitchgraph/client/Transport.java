@@ -95,7 +95,7 @@ final class Transport implements AutoCloseable {
     <T> CompletableFuture<T> send(StreamOperation<T> operation, CallSettings settings) {
         boolean isWrite = operation.getKind().isWrite();
         if (!operation.isStreamable() || settings.requiredVersion() != null) {
-            return startCall(operation, new Route(false, isWrite, false, null, null, null, null), settings);
+            return startCall(operation, new Route(false, isWrite, null, null, null, null), settings);
         }
         if (smallCallCount.get() < CALLS_BEFORE_STREAMS && smallCallCount.incrementAndGet() == CALLS_BEFORE_STREAMS) {
             startStreams();
@@ -104,13 +104,9 @@ final class Transport implements AutoCloseable {
         // checks.
         boolean isHedged =
                 !(operation instanceof Operations.WriteBans || operation instanceof SearchOperations.FindPath);
-        boolean isSearch =
-                operation instanceof SearchOperations.FindPath || operation instanceof SearchOperations.WriteAndSearch;
         HedgeDelay hedgeDelay = !isHedged ? null : isWrite ? writeHedgeDelay : readHedgeDelay;
         return startCall(
-                operation,
-                new Route(true, isWrite, isSearch, operation.findRoutingKey(), null, null, hedgeDelay),
-                settings);
+                operation, new Route(true, isWrite, operation.findRoutingKey(), null, null, hedgeDelay), settings);
     }
 
     <T> CompletableFuture<T> send(HttpOperation<T> operation, CallSettings settings) {
@@ -124,14 +120,13 @@ final class Transport implements AutoCloseable {
         // A call to a named server asks about that server, so its first failure is the answer.
         return startCall(
                 operation,
-                new Route(
-                        false, request.kind().isWrite(), false, request.routingKey(), server, request.affinity(), null),
+                new Route(false, request.kind().isWrite(), request.routingKey(), server, request.affinity(), null),
                 url == null ? settings : settings.withSingleAttempt());
     }
 
     /** A probe does not count against maxPendingCalls, so that a full client still finds a recovered server. */
     <T> CompletableFuture<T> sendProbe(Operation<T> operation, Endpoint server, CallSettings settings) {
-        Route route = new Route(operation instanceof StreamOperation, false, false, null, server, null, null);
+        Route route = new Route(operation instanceof StreamOperation, false, null, server, null, null);
         Call<T> call = new Call<>(this, operation, route, settings, System.nanoTime());
         pendingCallCount.incrementAndGet();
         call.submit();

@@ -69,38 +69,6 @@ class RoutingTest extends StreamFixture {
     }
 
     @Test
-    void sendsChecksToLabelServersAndBansToTheLeader() {
-        List<StubStreamServer> servers = startCluster(5);
-        Routing.Builder routing = createRouting(servers);
-        routing.getShardsBuilder(0).addLabelServers(5).addLabelServers(4);
-        publishRouting(servers, routing);
-        StitchgraphClient client = createUnhedgedClient(servers.get(0));
-
-        assertThat(client.writeEdges(EDGES)).isEqualTo(5);
-        assertThat(IntStream.range(0, 100)
-                        .mapToLong(index ->
-                                client.readComponent("a", ReadMode.FRESH).version())
-                        .distinct())
-                .containsExactlyInAnyOrder(4L, 5L);
-        client.changeBans(List.of("a"), false, 0);
-        assertThat(servers.get(0).requests).singleElement().matches(request -> request.hasWriteBans());
-    }
-
-    @Test
-    void keepsSearchesOffLabelServers() throws Exception {
-        List<StubStreamServer> servers = startCluster(5);
-        Routing.Builder routing = createRouting(servers);
-        routing.getShardsBuilder(0).addLabelServers(1).addLabelServers(2);
-        publishRouting(servers, routing);
-        StitchgraphClient client = createUnhedgedClient(servers.get(0));
-
-        for (int index = 0; index < 20; index++) {
-            var unused = client.async().findPathToBan(List.of("a"), SearchOptions.DEFAULT, ReadMode.FRESH);
-        }
-        waitUntil(() -> servers.get(2).requests.size() == 20);
-    }
-
-    @Test
     void routesByMostFrequentSource() {
         var write = new Operations.WriteEdges<>(
                 List.of(new Edge("x", "a"), new Edge("y", "b"), new Edge("y", "c")),

@@ -780,34 +780,6 @@ paths:
               schema: { $ref: "#/components/schemas/PlacementResult" }
         default: { $ref: "#/components/responses/Error" }
 
-  /v1/admin/tiers:
-    post:
-      operationId: setTiers
-      summary: Sets how many servers get the checks. Needs the admin role.
-      parameters:
-        - $ref: "#/components/parameters/timeoutMillis"
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [labelServerCount]
-              properties:
-                labelServerCount:
-                  type: integer
-                  minimum: 0
-                  description: At most the number of servers. With 0, every server gets checks.
-            example: { labelServerCount: 0 }
-      responses:
-        "200":
-          description: The change is committed. The label servers copy the labels in the background.
-          content:
-            application/json:
-              schema: { $ref: "#/components/schemas/PlacementResult" }
-        default: { $ref: "#/components/responses/Error" }
-
   /v1/admin/access-settings:
     get:
       operationId: getAccessSettings
@@ -1808,9 +1780,6 @@ components:
           description: >-
             `down` once the rest of the cluster has not heard from the server for 3 s. A server that is itself cut off
             says `unknown` for the others.
-        labelServer:
-          type: boolean
-          description: The cluster has two tiers, and this server is one of those that should get the checks.
         avoided:
           type: boolean
           description: True while work is kept off the server, because it is slow, down, warming up or draining.

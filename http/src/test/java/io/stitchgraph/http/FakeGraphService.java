@@ -107,7 +107,7 @@ class FakeGraphService implements GraphService {
                 42,
                 List.of(new ServerAddress(0, "localhost:1", "http://localhost:2", "m", "z")),
                 avoidedIds,
-                List.of(new Routing.Shard(0, List.of(0), List.of())));
+                List.of(new Routing.Shard(0, List.of(0))));
     }
 
     @Override
@@ -411,7 +411,6 @@ class FakeGraphService implements GraphService {
                         .toList(),
                 serverStates,
                 Set.of(2),
-                List.of(1),
                 writeRefusal,
                 new ServerStatus.Group(ServerStatus.ROOT_GROUP_ID, 1, replicas, replicas),
                 List.of(

@@ -280,7 +280,6 @@ class GraphCallsTest {
                         "{'id':7,'peerAddress':'db7:7401','url':'https://db7:7400','machine':'db7','zone':'b'}")
                 .assertJson("{'placementEpoch':2}");
         client.exchange(RawClient.formatHead("DELETE", "/v1/admin/servers/3")).assertJson("{'placementEpoch':3}");
-        client.post("/v1/admin/tiers", "{'labelServerCount':2}").assertJson("{'placementEpoch':4}");
         client.exchange(RawClient.formatHead("POST", "/v1/admin/finalize-upgrade"))
                 .assertJson("{'clusterVersion':7}");
         client.exchange(RawClient.formatHead("POST", "/v1/admin/bootstrap")).assertJson("{'foundedReplicaCount':4}");
@@ -290,7 +289,6 @@ class GraphCallsTest {
         assertThat(server.service.placementChanges)
                 .containsExactly(
                         new PlacementChange.AddServer(new ServerAddress(7, "db7:7401", "https://db7:7400", "db7", "b")),
-                        new PlacementChange.RemoveServer(3),
-                        new PlacementChange.SetLabelServerCount(2));
+                        new PlacementChange.RemoveServer(3));
     }
 }

@@ -74,8 +74,6 @@ class ValidationTest {
             admin/servers | {'id':1,'url':'http://[:2'} | url must have the form
             admin/servers | {'id':1,'url':'http://user@db7:2'} | url must have the form
             admin/servers | {'id':1,'url':'https://[::1]/','peerAddress':'db_7:1'} | machine is required
-            admin/tiers | {} | labelServerCount is required
-            admin/tiers | {'labelServerCount':-1} | labelServerCount must be an integer
             admin/servers | {'id':1} | peerAddress is required
             admin/force-verification | {'all':true} | all is not a known field
             """)

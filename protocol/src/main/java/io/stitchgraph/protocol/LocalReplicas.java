@@ -8,7 +8,6 @@ import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
@@ -75,7 +74,6 @@ final class LocalReplicas implements LocalData {
     /** The names in the history directory at the start. A power loss can leave a history whose log is deleted. */
     private final Set<String> initialHistoryNames;
 
-    private final LocalMirrors mirrors;
     private @Nullable RootReplica root;
     /** The placement that was last passed to the worker. */
     private Placement newestPlacement;
@@ -94,7 +92,6 @@ final class LocalReplicas implements LocalData {
             ReplicationHost host,
             RootLink rootLink,
             GroupCaller groupCaller,
-            Supplier<Capacity> capacity,
             LongSupplier maxRebuildBytes) {
         this.context = context;
         this.foundingPlacement = foundingPlacement;
@@ -112,12 +109,10 @@ final class LocalReplicas implements LocalData {
         releaser = new ReplicaReleaser(context, host, this::deleteReleasedReplica);
         newestPlacement = context.view().getPlacement();
         newestServerIds = newestPlacement.getServerIds();
-        mirrors = new LocalMirrors(context, this, rootLink, capacity);
         host.getScrubber().addTarget(() -> this::scrubPlacement);
     }
 
     void registerHandlers(MessageRouter router) {
-        mirrors.registerHandlers(router);
         router.addHandler(ReleaseMessage.class, releaser::handleMessage);
         router.addObserver(MonitorMessage.Probe.class, labelResources.fetchLimiter()::handleProbe);
         router.addHandler(RecoveryCheckMessage.FetchPositions.class, (senderId, fetch) -> {
@@ -133,18 +128,6 @@ final class LocalReplicas implements LocalData {
     @Override
     public ReplicationHost getHost() {
         return host;
-    }
-
-    LocalMirrors getMirrors() {
-        return mirrors;
-    }
-
-    LabelResources getLabelResources() {
-        return labelResources;
-    }
-
-    Directory getScratchDirectory() {
-        return scratchDirectory;
     }
 
     Scrubber getScrubber() {
@@ -326,7 +309,6 @@ final class LocalReplicas implements LocalData {
             root.getReplica().setTargetVoters(placement.root().target(), _ -> true);
         }
         rootLink.setLocalShards(List.copyOf(shards.keySet()));
-        mirrors.updateMirrors();
     }
 
     /** A removed server stops connecting, so it counts as a member until the refusals have released its replicas. */
@@ -383,7 +365,7 @@ final class LocalReplicas implements LocalData {
                             getScrubber(),
                             () -> restartReplica(groupId),
                             () -> restartEmpty(groupId),
-                            mirrors::findLookups,
+                            shards::get,
                             start));
         }
     }

@@ -32,10 +32,7 @@ import io.stitchgraph.protocol.link.FrameRouter;
 import io.stitchgraph.protocol.load.BulkLoads;
 import io.stitchgraph.protocol.loop.GatewayLoops;
 import io.stitchgraph.protocol.message.CallRequest;
-import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
-import io.stitchgraph.protocol.message.Capacity;
-import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.JobMessage;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageRouter;
@@ -56,8 +53,6 @@ import io.stitchgraph.protocol.removal.Removals;
 import io.stitchgraph.protocol.root.RootRoutes;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.protocol.shard.ShardRoutes;
-import io.stitchgraph.protocol.shard.mirror.LabelMirror;
-import io.stitchgraph.protocol.shard.read.LookupServer;
 import io.stitchgraph.protocol.upgrade.Migration;
 import io.stitchgraph.protocol.upgrade.RollingUpgrade;
 import io.stitchgraph.replication.Replica;
@@ -119,18 +114,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         gossip = new PlacementGossip(context);
         readVersions = new ReadVersions(context, rootLink);
         gateway = new Gateway(context, readVersions, this);
-        gatewayLoops = new GatewayLoops(
-                context, gateway, readVersions, this::acceptsWrites, this::findServingShard, this::findServingLookups);
+        gatewayLoops = new GatewayLoops(context, gateway, readVersions, this::acceptsWrites, this::findServingShard);
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(
-                context,
-                foundingPlacement,
-                host,
-                rootLink,
-                gateway.getGroupCaller(),
-                this::measureCapacity,
-                this::getMaxRebuildBytes);
+                context, foundingPlacement, host, rootLink, gateway.getGroupCaller(), this::getMaxRebuildBytes);
         migration = new Migration(context, replicas, gateway.getOperations());
         upgrade = new RollingUpgrade(context, rootLink);
         recoveryEpochsFilter = new RecoveryEpochsFilter(context, replicas);
@@ -142,8 +130,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 replicas::getRoot,
                 replicas.getShards().values(),
                 gateway::getKnownBlocks,
-                gatewayLoops::countGateways,
-                replicas.getMirrors()::getMemoryBytes);
+                gatewayLoops::countGateways);
         jobHost = new JobHost(
                 serverId,
                 platform,
@@ -321,7 +308,6 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private void registerHandlers() {
         RootRoutes.registerHandlers(messageRouter, replicas::getRoot);
         ShardRoutes.registerHandlers(messageRouter, this::findServingShard);
-        messageRouter.addCallHandler(GroupRequest.Lookup.class, this::handleLookup);
         gatewayLoops.registerHandlers(messageRouter);
         gateway.registerHandlers(messageRouter);
         messageRouter.addHandler(
@@ -370,16 +356,6 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 new Caller(messenger, senderId, request.callId()), request.groupId(), request.groupRequest());
     }
 
-    private void handleLookup(Caller caller, int shardId, GroupRequest.Lookup lookup) {
-        LookupServer lookups = findServingLookups(shardId);
-        if (lookups == null) {
-            caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
-        } else {
-            context.addCount(Counter.MIRROR_LOOKUPS, replicas.getShard(shardId) == null ? 1 : 0);
-            lookups.handleLookup(caller, lookup);
-        }
-    }
-
     private void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
         gateway.handleVersionUpdate(versionUpdate);
         gatewayLoops.handleVersionUpdate(versionUpdate);
@@ -387,11 +363,6 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             ShardReplica shard = findServingShard(update.shardId());
             if (shard != null) {
                 shard.handleUpdate(update, versionUpdate.shipping());
-            } else {
-                LabelMirror mirror = replicas.getMirrors().findMirror(update.shardId());
-                if (mirror != null && isServing()) {
-                    mirror.handleUpdate(update);
-                }
             }
         }
     }
@@ -407,19 +378,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     private @Nullable ShardReplica findServingShard(int shardId) {
-        return isServing() ? replicas.getShard(shardId) : null;
-    }
-
-    private @Nullable LookupServer findServingLookups(int shardId) {
-        return isServing() ? replicas.getMirrors().findLookups(shardId) : null;
-    }
-
-    private boolean isServing() {
-        return !isSuspended() && !context.view().isMigrating();
-    }
-
-    private Capacity measureCapacity() {
-        return monitor.getCapacity();
+        return isSuspended() || context.view().isMigrating() ? null : replicas.getShard(shardId);
     }
 
     private Timeouts getTimeouts() {

@@ -48,10 +48,6 @@ final class RetentionAgent {
             String shardWait = shard.handleRetentionPoll(poll);
             wait = shardWait == null ? wait : "is " + shardWait + " on shard " + shard.getShardId();
         }
-        if (poll.phase() == RetentionMessage.Phase.PURGE
-                && !replicas.getMirrors().advancePurge(poll)) {
-            wait = "is rebuilding its mirrors";
-        }
         if (wait != null || (purge != null && purge.isOutdated())) {
             purge = null;
         }

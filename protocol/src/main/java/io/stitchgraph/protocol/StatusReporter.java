@@ -51,7 +51,6 @@ record StatusReporter(
         }
 
         monitor.addGauges(gauges);
-        replicas.getMirrors().addGauges(gauges);
         gauges.put("indirect_peers", router.countIndirectPeers());
         ClusterView view = context.view();
         ResourceExhaustion exhaustion = view.getExhaustion();
@@ -87,7 +86,6 @@ record StatusReporter(
                 placement.servers(),
                 monitor.getStates(),
                 view.getAvoidedIds(),
-                placement.tier().listServerIds(),
                 exhaustion == null ? describeWriteStall() : exhaustion.formatRefusal(),
                 describeGroup(Placement.ROOT),
                 IntStream.range(0, placement.shards().size())

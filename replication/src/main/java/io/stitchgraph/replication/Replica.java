@@ -45,9 +45,6 @@ public interface Replica {
     /** Returns false from less than 2 s after the last contact with a majority of verified voters, itself included. */
     boolean hasMajorityContact();
 
-    /** Returns for how long {@link #hasMajorityContact} stays true without a further message, or 0. */
-    long getRemainingContactNanos();
-
     /** Returns the voters of the newest configuration in the log. */
     List<Integer> getVoters();
 

@@ -32,9 +32,6 @@ public final class JsonFiles {
     private interface OptionalSettings {
         @JsonSetter(nulls = Nulls.SET)
         int dedicatedThreshold();
-
-        @JsonSetter(nulls = Nulls.SET)
-        int labelServerCount();
     }
 
     private JsonFiles() {}

@@ -68,10 +68,6 @@ public record ServerConfig(
                 "dedicatedThreshold=" + settings.dedicatedThreshold() + " must not be negative");
         List<ServerAddress> founders = settings.foundingServers();
         require(
-                settings.labelServerCount() >= 0 && settings.labelServerCount() <= founders.size(),
-                "labelServerCount=%d must be from 0 to the %d founding servers"
-                        .formatted(settings.labelServerCount(), founders.size()));
-        require(
                 !founders.isEmpty()
                         && founders.stream().map(ServerAddress::id).distinct().count() == founders.size(),
                 "foundingServers must list at least one server, and each id once");

@@ -41,25 +41,17 @@ final class ClientRouter {
                 .max(Comparator.comparingLong(
                         id -> shardIds.stream().filter(id::equals).count()))
                 .orElseThrow();
-        if (routing == null) {
-            return OptionalInt.empty();
-        }
-        Routing.Shard shard = routing.shards().get(shardId);
-        return chooseServer(
-                routing,
-                List.of(
-                        shard.labelServerIds().isEmpty()
-                                ? shard.leaderId()
-                                : shard.labelServerIds().getFirst()));
+        return routing == null
+                ? OptionalInt.empty()
+                : chooseServer(routing, List.of(routing.shards().get(shardId).leaderId()));
     }
 
     /** Returns a replica of the key's shard that is not avoided, if one is known. */
     OptionalInt findReadServer(String key) {
-        if (routing == null) {
-            return OptionalInt.empty();
-        }
-        Routing.Shard shard = routing.shards().get(cluster.getShardId(key));
-        return chooseServer(routing, shard.labelServerIds().isEmpty() ? shard.replicaIds() : shard.labelServerIds());
+        return routing == null
+                ? OptionalInt.empty()
+                : chooseServer(
+                        routing, routing.shards().get(cluster.getShardId(key)).replicaIds());
     }
 
     private OptionalInt chooseServer(Routing current, List<Integer> candidateIds) {

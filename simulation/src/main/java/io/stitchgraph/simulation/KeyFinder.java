@@ -54,7 +54,7 @@ public final class KeyFinder {
         if (run.matches()) {
             return runsByName.get(run.group(1));
         }
-        if (path.matches("(history|mirrors)/\\d+/deltas.*")) {
+        if (path.matches("history/\\d+/deltas.*")) {
             return inflateBatches(bytes);
         }
         return path.startsWith("raft/archive/") ? null : bytes;

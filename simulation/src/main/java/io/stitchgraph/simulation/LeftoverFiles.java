@@ -25,7 +25,7 @@ final class LeftoverFiles {
         for (ServerStatus status : cluster.getStatuses()) {
             SimulatedDisk disk = cluster.getServer(status.serverId()).getDisk();
             List<String> serverPaths = new ArrayList<>(LegacyRuns.listLegacyPaths(disk));
-            serverPaths.addAll(new DiskEditor(disk).listPaths("raft/archive/.*|(history|mirrors)/.*/snapshot\\.tmp"));
+            serverPaths.addAll(new DiskEditor(disk).listPaths("raft/archive/.*|history/.*/snapshot\\.tmp"));
             serverPaths.addAll(listExtraCheckpoints(status, disk));
             serverPaths.forEach(path -> paths.add(status.serverId() + ":" + path));
         }

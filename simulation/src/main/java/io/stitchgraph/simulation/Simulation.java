@@ -23,7 +23,6 @@ final class Simulation {
 
     private static final double OPERATIONS_PROBABILITY = 0.5;
     private static final double REMOVALS_PROBABILITY = 0.6;
-    private static final double TIERS_PROBABILITY = 0.4;
     private static final double FEED_PROBABILITY = 0.5;
     private static final double RETENTION_PROBABILITY = 0.4;
     private static final double TARGETED_FAULTS_PROBABILITY = 0.5;
@@ -38,13 +37,11 @@ final class Simulation {
     private final SplittableRandom removalRandom;
     private final SplittableRandom feedRandom;
     private final SplittableRandom retentionRandom;
-    private final SplittableRandom tierRandom;
 
     /** Whether the seed may have operations, {@link TargetedFaults} and {@link LegacyRuns}. */
     private final boolean hasExtensions;
 
     private final boolean hasOperations;
-    private final boolean hasTiers;
     private final SimulationConfig config;
     private final GraphCluster cluster;
     private final RecordingClient client;
@@ -78,14 +75,9 @@ final class Simulation {
         hasOperations = hasExtensions && Draws.drawChance(operationRandom, OPERATIONS_PROBABILITY);
         random = new SplittableRandom(seed);
         config = SimulationConfig.drawConfig(random.split(), possibleFaults, hasExtensions);
-        tierRandom = new SplittableRandom(-seed).split();
-        hasTiers = hasExtensions && Draws.drawChance(tierRandom, TIERS_PROBABILITY);
-        int serverCount = config.settings().foundingServers().size();
         cluster = new GraphCluster(
                 random.nextLong(),
-                config.settings()
-                        .withLabelServerCount(
-                                hasTiers ? TierWorkload.drawLabelServerCount(tierRandom, serverCount) : 0),
+                config.settings(),
                 Math.floorMod(config.settings().hashSeed() >> 8, 3));
         client = new RecordingClient(cluster);
         if (config.hasLargeHeap()) {
@@ -156,12 +148,7 @@ final class Simulation {
         if (hasExtensions && Draws.drawChance(retentionRandom, RETENTION_PROBABILITY)) {
             retentions.startRetentions();
         }
-        var tiers = new TierWorkload(cluster, client, tierRandom);
-        if (hasTiers) {
-            tiers.startChanges();
-        }
         cluster.getScheduler().runFor(config.duration());
-        tiers.stopChanges();
 
         faults.stopFaults();
         operations.stopOperations();
@@ -183,7 +170,6 @@ final class Simulation {
                 RECOVERY_TIMEOUT,
                 () -> LeftoverFiles.listPaths(cluster).isEmpty());
         long feedEventCount = feed == null ? 0 : feed.finishReading().size();
-        long mirrorCount = TierWorkload.waitForMirrors(cluster);
         workload.listNeighborsOfTargets();
         new FinalAudit(cluster, client).runAudit();
         if (hasOperations || removals.hasStarted()) {
@@ -193,7 +179,6 @@ final class Simulation {
         Map<String, Long> counters = new TreeMap<>(cluster.sumCounters());
         counters.putAll(operations.getCounters());
         counters.putAll(removals.getCounters());
-        counters.put("final_mirrors", mirrorCount);
         counters.put("feed_events", feedEventCount);
         counters.putAll(retentionCounters);
         if (hasExtensions) {

@@ -31,8 +31,6 @@ class SimulationTest {
                         "expired_reports",
                         "heavy_cache_hits",
                         "relayed_frames",
-                        "mirror_lookups",
-                        "mirror_chunks",
                         "delta_fetches",
                         "hedged_lookups",
                         "concurrent_lookups")

@@ -55,9 +55,6 @@ public final class TrafficMeter {
     /** The frames that ship the preloaded edges belong to no measurement. */
     private static final Duration SHIPPING_DELAY = Duration.ofSeconds(1);
 
-    /** The root chooses the label servers once it has the reports of most servers. */
-    private static final Duration TIER_DELAY = Duration.ofSeconds(3);
-
     private static final long TIMEOUT_MILLIS = 5000;
     private static final int PRELOAD_REQUEST_COUNT = 200;
     private static final int PRELOAD_REQUEST_PAYMENTS = 400;
@@ -84,7 +81,7 @@ public final class TrafficMeter {
     private long position;
     private int requestPaymentCount = 1;
 
-    /** The first three rates after totalRate, and the last, are the frames per second of one server, in both directions. peakRate is that of all in the busiest 10 ms. */
+    /** The first three rates after totalRate are the frames per second of one server, in both directions. peakRate is that of all in the busiest 10 ms. */
     record Traffic(
             double totalRate,
             double meanRate,
@@ -94,8 +91,7 @@ public final class TrafficMeter {
             long peakRate,
             long clientFrameRate,
             long rootLeaderSentByteRate,
-            long meanSentByteRate,
-            long labelServerRate) {}
+            long meanSentByteRate) {}
 
     /** The command line. */
     static final class Options {
@@ -110,9 +106,6 @@ public final class TrafficMeter {
 
         @Option(names = "--relay-threshold")
         int relayThreshold = ClusterSettings.DEFAULT_RELAY_THRESHOLD;
-
-        @Option(names = "--label-servers")
-        int labelServerCount;
 
         @Option(names = "--zones", description = "The round trip is 0.2 ms within a zone, and 2.2 ms between zones.")
         boolean hasDistantZones;
@@ -171,14 +164,9 @@ public final class TrafficMeter {
                         HEAVY_THRESHOLD,
                         options.checkpointBytes,
                         options.relayThreshold,
-                        defaults.dedicatedThreshold(),
-                        options.labelServerCount));
+                        defaults.dedicatedThreshold()));
         addDelays(options);
         cluster.waitUntilReady();
-        if (options.labelServerCount > 0) {
-            cluster.getScheduler().runFor(TIER_DELAY);
-            TierWorkload.waitForMirrors(cluster);
-        }
         router = new ClientRouter(cluster, random);
         router.watchServer(serverCount / 2);
         for (int index = 0; index < PRELOAD_REQUEST_COUNT; index++) {
@@ -278,12 +266,7 @@ public final class TrafficMeter {
                 countsByWindow.values().stream().reduce(0L, Math::max),
                 clientFrames.size() * 1000L / duration.toMillis(),
                 sentBytes[rootLeaderId] * 1000 / duration.toMillis(),
-                Arrays.stream(sentBytes).sum() / serverCount * 1000 / duration.toMillis(),
-                (long) cluster.getStatuses().stream()
-                        .filter(status -> status.gauges().getOrDefault("label_server", 0L) > 0)
-                        .mapToLong(status -> rates[status.serverId()])
-                        .average()
-                        .orElse(0));
+                Arrays.stream(sentBytes).sum() / serverCount * 1000 / duration.toMillis());
     }
 
     private void scheduleArrivals(double rate, long endNanos, Runnable sender) {

@@ -16,7 +16,6 @@ import picocli.CommandLine.Command;
             FinalizeUpgradeCommand.class,
             AddServerCommand.class,
             RemoveServerCommand.class,
-            SetTiersCommand.class,
             RenewCertificatesCommand.class,
             EndRestoreCommand.class,
             PromoteCommand.class,

@@ -64,10 +64,6 @@ final class ClusterDirectory {
                     security);
         }
 
-        SharedConfig withLabelServerCount(int count) {
-            return new SharedConfig(clusterId, settings.withLabelServerCount(count), placeholderIds, security);
-        }
-
         static SharedConfig copyFrom(ServerConfig config) {
             return new SharedConfig(config.clusterId(), config.settings(), config.placeholderIds(), config.security());
         }

@@ -61,11 +61,7 @@ final class Deployment {
 
     /** Writes all files of a new cluster. Writes nothing if a setting is invalid or the directory has a cluster. */
     void createCluster(
-            List<ServerAddress> founders,
-            int shardCount,
-            int labelServerCount,
-            @Nullable String dataRoot,
-            List<String> serviceNames)
+            List<ServerAddress> founders, int shardCount, @Nullable String dataRoot, List<String> serviceNames)
             throws IOException, GeneralSecurityException {
         Map<Role, String> tokens = new EnumMap<>(Role.class);
         Map<Role, List<String>> tokenHashes = new EnumMap<>(Role.class);
@@ -76,8 +72,7 @@ final class Deployment {
         }
         var security = new ServerConfig.Security(
                 CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, CERTIFICATE_FILE, KEY_FILE, tokenHashes);
-        SharedConfig shared =
-                SharedConfig.createCluster(founders, shardCount, security).withLabelServerCount(labelServerCount);
+        SharedConfig shared = SharedConfig.createCluster(founders, shardCount, security);
         List<ServerConfig> configs = founders.stream()
                 .map(founder -> createConfig(shared, founder, dataRoot))
                 .toList();

@@ -3,7 +3,6 @@ package io.stitchgraph.cli.cluster;
 import io.stitchgraph.http.request.Role;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
-import io.stitchgraph.protocol.placement.TierPlanner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -60,30 +59,6 @@ final class InitCommand implements Callable<Integer> {
     @Nullable
     Integer shardCount;
 
-    // Tiers cut the frames of a large cluster's checks by half or more. They are off without these options, because
-    // they have not yet lowered the latency on real machines. journal/two-tiers.md has the measurements.
-    @Option(
-            names = "--label-servers",
-            paramLabel = "N",
-            description =
-                    "How many servers get the checks; 0 means all. Default: chosen for --expected-nodes, or else 0.")
-    @Nullable
-    Integer labelServerCount;
-
-    @Option(
-            names = "--expected-nodes",
-            paramLabel = "N",
-            description =
-                    "The size to which the graph will grow. From 100 machines up, it selects two tiers if the labels fit.")
-    @Nullable
-    Long expectedNodeCount;
-
-    @Option(
-            names = "--memory-gib",
-            paramLabel = "N",
-            description = "Each server's memory, for --expected-nodes. Default: ${DEFAULT-VALUE}.")
-    int memoryGibibytes = 16;
-
     @Option(names = "--data-directory", paramLabel = "PATH", description = DATA_DIRECTORY_HELP)
     @Nullable
     String dataRoot;
@@ -98,7 +73,6 @@ final class InitCommand implements Callable<Integer> {
         deployment.createCluster(
                 founders,
                 Objects.requireNonNullElse(shardCount, PlacementPlanner.countShardServers(founders)),
-                chooseLabelServerCount(founders),
                 dataRoot,
                 serviceNames.stream().map(Host::parseServiceName).toList());
 
@@ -130,19 +104,6 @@ final class InitCommand implements Callable<Integer> {
                 .collect(Collectors.joining(",", "server-{", "}"));
         return "  %s -> %s:DIR/: stitchgraph cluster start --directory DIR"
                 .formatted(directory.resolve(names), servers.getFirst().machine());
-    }
-
-    private int chooseLabelServerCount(List<ServerAddress> founders) {
-        if ((expectedNodeCount != null && expectedNodeCount < 0) || memoryGibibytes < 1) {
-            throw new IllegalArgumentException(
-                    "--expected-nodes must not be negative, and --memory-gib must be positive");
-        }
-        if (labelServerCount != null) {
-            return labelServerCount;
-        }
-        return expectedNodeCount == null
-                ? 0
-                : TierPlanner.chooseServerCount(founders, expectedNodeCount, (long) memoryGibibytes << 30);
     }
 
     private List<ServerAddress> listFounders() {

@@ -54,9 +54,6 @@ final class StatusReport {
                     "  This cluster is read-only, and " + view.getGauge("replication_lag_millis")
                             + " ms behind its source."));
         }
-        if (view.getGauge("label_server_target") > 0) {
-            addLabelServers();
-        }
         boolean listsAllServers = listsAll || view.servers().size() <= MAX_ROW_COUNT;
         addSection(
                 listsAllServers ? "Servers" : "Servers that are not ready",
@@ -126,30 +123,6 @@ final class StatusReport {
                         "Placement",
                         "epoch " + view.placementEpoch()
                                 + (moveCount == 0 ? "" : ", " + formatCount(moveCount, "group") + " moving")))));
-    }
-
-    private void addLabelServers() {
-        List<ClusterStatus> statuses = view.servers().stream()
-                .flatMap(server -> Stream.ofNullable(health.getServerStatus(server.id())))
-                .filter(status -> status.getGauge("label_server") > 0)
-                .toList();
-        long readyCount = statuses.stream()
-                .mapToLong(status -> status.getGauge("mirrors_ready"))
-                .sum();
-        long unreadyCount = statuses.stream()
-                .mapToLong(status -> status.getGauge("mirrors_not_ready"))
-                .sum();
-        lines.addAll(List.of(
-                "",
-                "Label servers",
-                "  %d of %d answer: %s"
-                        .formatted(
-                                statuses.size(),
-                                view.getGauge("label_server_target"),
-                                formatIds(statuses.stream()
-                                        .map(ClusterStatus::serverId)
-                                        .toList())),
-                "  %d of their %d mirrors are ready.".formatted(readyCount, readyCount + unreadyCount)));
     }
 
     private void addSection(String title, List<String> columnNames, Stream<List<String>> rowStream) {

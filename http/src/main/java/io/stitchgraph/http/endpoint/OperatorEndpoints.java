@@ -109,10 +109,6 @@ public final class OperatorEndpoints {
         changePlacement(query, exchange, new PlacementChange.RemoveServer(serverId));
     }
 
-    void setTiers(Query query, Exchange exchange) {
-        exchange.parseBody(OperatorEndpoints::parseTiers, change -> changePlacement(query, exchange, change));
-    }
-
     void getAccessSettings(Exchange exchange) {
         AccessSettings settings = accessSettings.get();
         exchange.respondWithFields(settings.placeholderIds().size(), json -> {
@@ -174,18 +170,6 @@ public final class OperatorEndpoints {
             throw reader.createUnknownFieldRefusal();
         }
         return true;
-    }
-
-    private static PlacementChange parseTiers(JsonReader reader) throws IOException {
-        Integer count = null;
-        reader.startObject();
-        for (String name = reader.nextField(); name != null; name = reader.nextField()) {
-            if (!name.equals("labelServerCount")) {
-                throw reader.createUnknownFieldRefusal();
-            }
-            count = reader.requireFirst(count).readNonNegativeInt();
-        }
-        return new PlacementChange.SetLabelServerCount(reader.requireField("labelServerCount", count));
     }
 
     private static ServerAddress parseServer(JsonReader reader) throws IOException {

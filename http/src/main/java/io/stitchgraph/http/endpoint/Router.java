@@ -63,7 +63,6 @@ public record Router(
             case FINISH_INCREMENT -> imports.finishIncrement(query, exchange);
             case PROMOTE -> imports.promoteCluster(query, exchange);
             case ADD_SERVER -> operator.addServer(query, exchange);
-            case SET_TIERS -> operator.setTiers(query, exchange);
             case REMOVE_SERVER -> operator.removeServer(query, exchange);
             case ACCESS_SETTINGS -> operator.getAccessSettings(exchange);
             case FINALIZE_UPGRADE -> operator.finalizeUpgrade(query, exchange);

@@ -39,7 +39,6 @@ final class StatusJson {
             ServerStatus.State state = status.serverStates().getOrDefault(server.id(), ServerStatus.State.UNKNOWN);
             json.writeStringField("state", state.name().toLowerCase(Locale.ROOT));
             json.writeBooleanField("avoided", status.avoidedServerIds().contains(server.id()));
-            json.writeBooleanField("labelServer", status.labelServerIds().contains(server.id()));
         });
         writeObjects(json, "replicas", status.replicas(), replica -> {
             json.writeNumberField("groupId", replica.groupId());

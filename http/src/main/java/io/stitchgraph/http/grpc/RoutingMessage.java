@@ -33,8 +33,7 @@ public final class RoutingMessage {
             for (Routing.Shard shard : routing.shards()) {
                 message.addShards(io.stitchgraph.schema.Routing.Shard.newBuilder()
                         .setLeader(shard.leaderId())
-                        .addAllReplicas(shard.replicaIds())
-                        .addAllLabelServers(shard.labelServerIds()));
+                        .addAllReplicas(shard.replicaIds()));
             }
             bytes = ProtobufResponses.encodeMessage(
                     Response.newBuilder().setRouting(message).build());

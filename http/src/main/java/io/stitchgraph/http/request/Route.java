@@ -57,7 +57,6 @@ public enum Route {
     PROMOTE("POST", "/v1/admin/promote", Role.ADMIN),
     ADD_SERVER("POST", "/v1/admin/servers", Role.ADMIN),
     REMOVE_SERVER("DELETE", "/v1/admin/servers/", Role.ADMIN),
-    SET_TIERS("POST", "/v1/admin/tiers", Role.ADMIN),
     SETTINGS("GET", "/v1/settings", Role.READ),
     CHANGE_SETTINGS("POST", "/v1/admin/settings", Role.ADMIN),
     ACCESS_SETTINGS("GET", "/v1/admin/access-settings", Role.ADMIN),

@@ -6,7 +6,4 @@ public sealed interface PlacementChange {
 
     /** Moves all replicas off a live or dead server, and then forgets it. */
     record RemoveServer(int serverId) implements PlacementChange {}
-
-    /** Sets how many servers get the checks. 0 means all, without tiers. No replica moves. */
-    record SetLabelServerCount(int count) implements PlacementChange {}
 }

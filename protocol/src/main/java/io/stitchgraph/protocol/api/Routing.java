@@ -11,10 +11,6 @@ import java.util.Set;
  */
 public record Routing(
         int serverId, long hashSeed, List<ServerAddress> servers, Set<Integer> avoidedIds, List<Shard> shards) {
-    /**
-     * The last known leader of a shard, and its voters.
-     *
-     * @param labelServerIds the servers for the checks of its keys, the one for writes first; empty without tiers
-     */
-    public record Shard(int leaderId, List<Integer> replicaIds, List<Integer> labelServerIds) {}
+    /** The last known leader of a shard, and its voters. */
+    public record Shard(int leaderId, List<Integer> replicaIds) {}
 }

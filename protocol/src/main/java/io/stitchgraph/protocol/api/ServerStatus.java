@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param clusterVersion decides the formats that servers write; 0 until this server has heard it from the root
  * @param serverStates the state of each of servers, by id
  * @param avoidedServerIds the servers that work is kept off, because they are slow, down, warming up or draining
- * @param labelServerIds the servers that get the checks; empty without tiers
  * @param writeRefusal why writes are refused for lack of disk or memory, or time out on stalled disks, or null
  * @param replicas the replicas on this server
  * @param restore the restore in progress, or null
@@ -36,7 +35,6 @@ public record ServerStatus(
         List<ServerAddress> servers,
         Map<Integer, State> serverStates,
         Set<Integer> avoidedServerIds,
-        List<Integer> labelServerIds,
         @Nullable String writeRefusal,
         Group root,
         List<Group> shards,
@@ -62,7 +60,6 @@ public record ServerStatus(
                 servers,
                 serverStates,
                 avoidedServerIds,
-                labelServerIds,
                 writeRefusal,
                 root,
                 shards,

@@ -24,7 +24,6 @@ import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,10 +69,6 @@ public final class ClusterView implements Cloneable {
     private RelayTopology relayTopology;
     private Placement placement;
     private List<Integer> localShardIds = List.of();
-    private List<Integer> mirroredShardIds = List.of();
-    private Set<Integer> labelServerIds = Set.of();
-    private boolean isLabelServer;
-    private int[] nearestLabelCopies = new int[0];
     private RecoveryEpochs recoveryEpochs = RecoveryEpochs.INITIAL;
     private @Nullable String divergence;
     private @Nullable String migrationWait;
@@ -306,13 +301,6 @@ public final class ClusterView implements Cloneable {
                 .filter(shardId -> getHosts(shardId).contains(serverId))
                 .boxed()
                 .toList();
-        labelServerIds = Set.copyOf(placement.tier().listServerIds());
-        isLabelServer = labelServerIds.contains(serverId);
-        mirroredShardIds = IntStream.range(0, placement.shards().size())
-                .filter(shardId ->
-                        placement.tier().getCopies(shardId).contains(serverId) && !localShardIds.contains(shardId))
-                .boxed()
-                .toList();
         applyExcludedServers();
         long hostCount = placement.servers().stream()
                 .map(ServerAddress::parsePeerHost)
@@ -336,24 +324,9 @@ public final class ClusterView implements Cloneable {
         nearestHosts = new int[nearestHosts.length];
         Arrays.setAll(nearestHosts, shardId -> {
             List<Integer> hosts = placement.shards().get(shardId).target();
-            List<Integer> choices = excludeIds(
-                    excludeIds(excludeIds(excludeIds(hosts, avoidedIds), labelServerIds), otherZoneIds), busyIds);
+            List<Integer> choices = excludeIds(excludeIds(excludeIds(hosts, avoidedIds), otherZoneIds), busyIds);
             return hosts.contains(serverId) ? serverId : choices.get(rank % choices.size());
         });
-        nearestLabelCopies = nearestHosts.clone();
-        List<Integer> ownSetIds = placement.tier().findSet(serverId);
-        for (int shardId = 0; isLabelServer && shardId < nearestHosts.length; shardId++) {
-            List<Integer> copyIds = placement.tier().getCopies(shardId);
-            if (nearestHosts[shardId] == serverId || copyIds.contains(serverId)) {
-                nearestLabelCopies[shardId] = serverId;
-            } else if (!avoidedIds.containsAll(copyIds)) {
-                List<Integer> choices = excludeIds(copyIds, avoidedIds);
-                nearestLabelCopies[shardId] = choices.stream()
-                        .filter(ownSetIds::contains)
-                        .findFirst()
-                        .orElse(choices.get((serverId + shardId) % choices.size()));
-            }
-        }
     }
 
     private Set<Integer> findOtherZoneIds() {
@@ -378,39 +351,11 @@ public final class ClusterView implements Cloneable {
 
     /**
      * Returns this server if it hosts the shard, or else the host of its own rank, so that lookups share frames and
-     * flow both ways on a connection. It leaves out avoided servers, then label servers, then those of other zones, and in a cluster with
+     * flow both ways on a connection. It leaves out avoided servers, then those of other zones, and in a cluster with
      * relays also those and the root's preferred leader, which handle the most frames.
      */
     public int getNearestHost(int shardId) {
         return nearestHosts[shardId];
-    }
-
-    /** Like {@link #getNearestHost}, for lookups. Those of a label server stay in its set, or else in its tier. */
-    public int getNearestLabelCopy(int shardId) {
-        return nearestLabelCopies[shardId];
-    }
-
-    /** Returns the servers that this one may send a lookup of the shard, those of its own tier first. */
-    public List<Integer> listLabelCopies(int shardId) {
-        return isLabelServer
-                ? Stream.concat(placement.tier().getCopies(shardId).stream(), getHosts(shardId).stream())
-                        .distinct()
-                        .toList()
-                : getHosts(shardId);
-    }
-
-    public boolean isLabelServer() {
-        return isLabelServer;
-    }
-
-    /** Returns the number of servers that share the checks with this one, itself included. */
-    public int countTierServers() {
-        return isLabelServer ? labelServerIds.size() : placement.servers().size();
-    }
-
-    /** Returns the shards whose labels this server should have although it hosts no replica of them, in id order. */
-    public List<Integer> getMirroredShardIds() {
-        return mirroredShardIds;
     }
 
     /** Returns {@link Timeouts#DEFAULT} unless many servers share hosts. */

@@ -45,7 +45,7 @@ public final class EntryPipeline {
     }
 
     private int computeMaxCount() {
-        if (context.view().hasRelays() && !context.view().isLabelServer()) {
+        if (context.view().hasRelays()) {
             return commitStep == TimedStep.SHARD_COMMIT ? 1 : 2;
         }
         return context.platform().loop().hasOwnCore() && !context.messenger().isPacing() ? 4 : 2;

@@ -42,7 +42,6 @@ public final class RootLink {
     private final CoalescingTask renewal;
     private Consumer<List<Integer>> renewalListener = _ -> {};
     private List<Integer> localShardIds = List.of();
-    private List<Integer> mirroredShardIds = List.of();
     private List<Integer> subscribedShardIds = List.of();
     private List<Integer> relayIds = List.of();
     private @Nullable Integer backupRelayId;
@@ -100,11 +99,6 @@ public final class RootLink {
     public void setLocalShards(List<Integer> shardIds) {
         localShardIds = shardIds;
         updateCandidates();
-        renewal.runSoon();
-    }
-
-    public void setMirroredShards(List<Integer> shardIds) {
-        mirroredShardIds = shardIds;
         renewal.runSoon();
     }
 
@@ -271,8 +265,7 @@ public final class RootLink {
         activityNanos = hasNewActivity || !isUpstreamLive ? nowNanos : activityNanos;
         hasNewActivity = false;
         isIdle = nowNanos - activityNanos > IDLE_DELAY_NANOS;
-        subscribedShardIds = Stream.concat(
-                        Stream.concat(localShardIds.stream(), mirroredShardIds.stream()), relay.refreshMemberShards())
+        subscribedShardIds = Stream.concat(localShardIds.stream(), relay.refreshMemberShards())
                 .distinct()
                 .toList();
         List<Integer> upstreamIds = new ArrayList<>(relayIds.subList(0, Math.min(upstreamIndex + 1, relayIds.size())));

@@ -1,11 +1,7 @@
 package io.stitchgraph.protocol.cluster;
 
 import io.stitchgraph.protocol.api.Routing;
-import io.stitchgraph.protocol.placement.LabelTier;
 import io.stitchgraph.protocol.placement.Placement;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -16,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 public final class RoutingWatch {
     /** A failure moves many leaders within milliseconds, and each routing goes to every client. */
     private static final long COALESCING_NANOS = 20 * ServerContext.MILLISECOND;
-
-    /** A client hedges a check to the second. */
-    private static final int MIN_LABEL_SERVER_COUNT = 2;
 
     private final ServerContext context;
     private final Consumer<Routing> listener;
@@ -37,22 +30,6 @@ public final class RoutingWatch {
         watch.publishRouting();
     }
 
-    /** Any label server is a better choice than an avoided one with the shard's labels, and than an edge server. */
-    private static List<Integer> listLabelServers(LabelTier tier, int shardId, Set<Integer> avoidedIds) {
-        List<Integer> serverIds = new ArrayList<>(tier.getCopies(shardId));
-        serverIds.removeAll(avoidedIds);
-        Collections.rotate(serverIds, shardId);
-        if (serverIds.size() < MIN_LABEL_SERVER_COUNT) {
-            List<Integer> otherIds = new ArrayList<>(tier.listServerIds());
-            otherIds.removeIf(id -> avoidedIds.contains(id) || serverIds.contains(id));
-            Collections.rotate(otherIds, shardId);
-            otherIds.stream()
-                    .limit((long) MIN_LABEL_SERVER_COUNT - serverIds.size())
-                    .forEach(serverIds::add);
-        }
-        return serverIds;
-    }
-
     private void publishRouting() {
         ClusterView view = context.view();
         Placement placement = view.getPlacement();
@@ -69,8 +46,7 @@ public final class RoutingWatch {
                 IntStream.range(0, placement.shards().size())
                         .mapToObj(shardId -> new Routing.Shard(
                                 view.getLeader(shardId),
-                                placement.getGroup(shardId).target(),
-                                listLabelServers(placement.tier(), shardId, avoidedIds)))
+                                placement.getGroup(shardId).target()))
                         .toList());
         if (!routing.equals(lastRouting)) {
             lastRouting = routing;

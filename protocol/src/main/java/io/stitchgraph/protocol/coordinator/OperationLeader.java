@@ -242,13 +242,12 @@ public final class OperationLeader {
                 : new OperationChange.Assign(record.id(), attempt.number(), chooseCoordinator());
     }
 
-    /** Prefers a server that hosts shards, and is not avoided, a label server or the root's leader. */
+    /** Prefers a server that hosts shards, and is neither avoided nor the root's leader. */
     private int chooseCoordinator() {
         List<Integer> candidateIds = context.view().getPlacement().shards().stream()
                 .flatMap(shard -> shard.target().stream())
                 .distinct()
                 .filter(id -> id != context.serverId()
-                        && !context.view().getPlacement().tier().containsServer(id)
                         && !context.view().getAvoidedIds().contains(id))
                 .toList();
         return candidateIds.isEmpty()

@@ -17,7 +17,7 @@ public final class WorkerPlanner {
 
     /**
      * Assigns one worker to each shard, so that worker ids are shard ids. It takes the preferred leaders, which the
-     * placement has balanced, and for those that are unfit or label servers the fittest replica with the fewest workers.
+     * placement has balanced, and for those that are unfit the fittest replica with the fewest workers.
      *
      * @param suspectIds the servers that have failed earlier attempts; one that comes later in it is avoided more
      */
@@ -26,8 +26,7 @@ public final class WorkerPlanner {
         Comparator<Integer> byFitness = Comparator.<Integer, Boolean>comparing(view.getDownServerIds()::contains)
                 .thenComparing(view.getStalledServerIds()::contains)
                 .thenComparingInt(orderedSuspectIds::lastIndexOf)
-                .thenComparing(view.getAvoidedIds()::contains)
-                .thenComparing(view.getPlacement().tier()::containsServer);
+                .thenComparing(view.getAvoidedIds()::contains);
         List<Placement.Group> shards = view.getPlacement().shards();
         Map<Integer, Integer> workerCounts = new HashMap<>();
         shards.forEach(shard -> workerCounts.merge(shard.target().getFirst(), 1, Integer::sum));

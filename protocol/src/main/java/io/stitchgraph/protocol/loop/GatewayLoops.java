@@ -15,7 +15,6 @@ import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.shard.ShardReplica;
-import io.stitchgraph.protocol.shard.read.LookupServer;
 import io.stitchgraph.protocol.shard.read.PublishedLabels;
 import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -61,7 +60,6 @@ public final class GatewayLoops {
     private final VersionSource versions;
     private final IntPredicate acceptsWrites;
     private final IntFunction<@Nullable ShardReplica> servingShards;
-    private final IntFunction<@Nullable LookupServer> servingLookups;
     private final CoalescingTask flushTask;
     private final CoalescingTask refreshTask;
     private final List<Link> links = new ArrayList<>();
@@ -71,9 +69,7 @@ public final class GatewayLoops {
             Gateway mainGateway,
             VersionSource versions,
             IntPredicate acceptsWrites,
-            IntFunction<@Nullable ShardReplica> servingShards,
-            IntFunction<@Nullable LookupServer> servingLookups) {
-        this.servingLookups = servingLookups;
+            IntFunction<@Nullable ShardReplica> servingShards) {
         this.servingShards = servingShards;
         this.context = context;
         this.mainGateway = mainGateway;
@@ -210,20 +206,13 @@ public final class GatewayLoops {
         for (int shardId : context.view().getLocalShardIds()) {
             writableShardIds.set(shardId, acceptsWrites.test(shardId));
             ShardReplica shard = servingShards.apply(shardId);
-            PublishedLabels labels = shard == null ? null : shard.getLookups().publishLabels();
+            PublishedLabels labels = shard == null ? null : shard.publishLabels();
             if (shard != null && labels != null) {
                 labelsByShard.put(shardId, labels);
                 CachedNeighborhoods neighborhoods = shard.publishNeighborhoods();
                 if (neighborhoods != null) {
                     neighborhoodsByShard.put(shardId, neighborhoods);
                 }
-            }
-        }
-        for (int shardId : context.view().getMirroredShardIds()) {
-            LookupServer lookups = servingLookups.apply(shardId);
-            PublishedLabels labels = lookups == null ? null : lookups.publishLabels();
-            if (labels != null) {
-                labelsByShard.put(shardId, labels);
             }
         }
         return new ServerSnapshot(

@@ -232,21 +232,17 @@ public sealed interface GroupRequest extends Message
     record ChangePlacement(PlacementChange change) implements GroupRequest {
         static ChangePlacement decode(ByteReader reader) {
             return new ChangePlacement(
-                    switch (reader.readVarintBelow(3)) {
-                        case 0 -> new PlacementChange.RemoveServer(reader.readVarint32());
-                        case 1 -> new PlacementChange.AddServer(Placement.decodeServer(reader));
-                        default -> new PlacementChange.SetLabelServerCount(reader.readVarint32());
-                    });
+                    reader.readBoolean()
+                            ? new PlacementChange.AddServer(Placement.decodeServer(reader))
+                            : new PlacementChange.RemoveServer(reader.readVarint32()));
         }
 
         @Override
         public void encode(ByteWriter writer) {
             switch (change) {
-                case PlacementChange.AddServer add -> Placement.encodeServer(add.server(), writer.writeVarint(1));
+                case PlacementChange.AddServer add -> Placement.encodeServer(add.server(), writer.writeBoolean(true));
                 case PlacementChange.RemoveServer remove ->
-                    writer.writeVarint(0).writeVarint(remove.serverId());
-                case PlacementChange.SetLabelServerCount(int count) ->
-                    writer.writeVarint(2).writeVarint(count);
+                    writer.writeBoolean(false).writeVarint(remove.serverId());
             }
         }
     }

@@ -70,9 +70,7 @@ public final class ServerMonitor {
     private final Collection<ShardReplica> shards;
     private final Supplier<BlockList> blocks;
     private final IntSupplier gatewayCount;
-    private final LongSupplier mirrorBytes;
     private final ServerReplacer replacer;
-    private final TierSupervisor tierSupervisor;
     private final ServerTable table = new ServerTable();
     private final SpeedMonitor speedMonitor;
     private final DiskMeter diskMeter;
@@ -105,10 +103,7 @@ public final class ServerMonitor {
             Supplier<@Nullable RootReplica> rootReplica,
             Collection<ShardReplica> shards,
             Supplier<BlockList> blocks,
-            IntSupplier gatewayCount,
-            LongSupplier mirrorBytes) {
-        this.mirrorBytes = mirrorBytes;
-        tierSupervisor = new TierSupervisor(context);
+            IntSupplier gatewayCount) {
         this.shards = shards;
         this.blocks = blocks;
         this.gatewayCount = gatewayCount;
@@ -193,11 +188,6 @@ public final class ServerMonitor {
         return measureCapacity().getCapacity().spareMemoryBytes();
     }
 
-    /** The memory of mirrors counts as spare, because they are deleted when the replicas need it. */
-    public Capacity getCapacity() {
-        return measureCapacity().getCapacity();
-    }
-
     public long getMaxRebuildBytes() {
         return measureCapacity().computeMaxRebuildBytes();
     }
@@ -278,9 +268,7 @@ public final class ServerMonitor {
                 excludedServers.isProbing() && context.getTimeouts().batchNanos() == 0);
         RootReplica root = rootReplica.get();
         Capacity capacity = measureCapacity().getCapacity();
-        context.platform()
-                .cacheBudget()
-                .setSpareBytes(Math.max(0, capacity.spareMemoryBytes() - mirrorBytes.getAsLong()));
+        context.platform().cacheBudget().setSpareBytes(capacity.spareMemoryBytes());
         localExhaustion = capacity.exhaustion();
         long checkCount = context.counters()[Counter.CHECKS.ordinal()];
         Map<Integer, Replica> replicas = collectReplicas(root);
@@ -318,7 +306,6 @@ public final class ServerMonitor {
         if (root != null && current != null && isSummaryNew) {
             context.view().setServerReports(getRecentReports());
             root.updatePlacement(placement -> replacer.planNextPlacement(placement, current, getRecentReports()));
-            root.updatePlacement(placement -> tierSupervisor.planNextPlacement(placement, getRecentReports()));
         }
     }
 

@@ -79,7 +79,6 @@ final class SpeedPolicy {
 
     private final Latencies clusterMedians;
     private final long relayMicros;
-    private final long labelServerMicros;
 
     /** latencies has those of the ready servers by id, and relayIds the default relays. */
     SpeedPolicy(Placement placement, List<Integer> relayIds, Map<Integer, Latencies> latencies) {
@@ -92,7 +91,6 @@ final class SpeedPolicy {
             placement.shards().forEach(shard -> shard.hosts().forEach(dedicatedIds::remove));
         }
         relayMicros = computeMedian(Cause.SERVER, relayIds, 2);
-        labelServerMicros = computeMedian(Cause.SERVER, placement.tier().listServerIds(), 2);
         placement.servers().stream()
                 .collect(Collectors.groupingBy(
                         ServerAddress::zone, Collectors.mapping(ServerAddress::id, Collectors.toList())))
@@ -163,15 +161,11 @@ final class SpeedPolicy {
             // A slow disk yields few samples, whose estimates vary by a factor of two between equal disks.
             case DISK -> new Comparison(ownMicros, medianMicros, 2 * medianMicros + MIN_ZONE_OR_DISK_MARGIN_MICROS);
             case SERVER -> {
-                // A server is compared with its own zone too. The relays, the root's replicas and the label servers get
-                // more frames.
+                // A server is compared with its own zone too. The relays and the root's replicas get more frames.
                 boolean isBusy = relayIds.contains(server.id())
                         || placement.root().hosts().contains(server.id());
                 long referenceMicros =
                         Math.max(Math.max(medianMicros, zone.roundTripMicros()), isBusy ? relayMicros : UNKNOWN);
-                if (isBusy || placement.tier().containsServer(server.id())) {
-                    referenceMicros = Math.max(referenceMicros, labelServerMicros);
-                }
                 yield new Comparison(
                         ownMicros,
                         referenceMicros,
@@ -235,7 +229,6 @@ final class SpeedPolicy {
         return slowIds.contains(serverId)
                 || (slowIds.size() < placement.servers().size() / 3
                         && isWithinLimit(serverId, slowIds, relayIds)
-                        && isWithinLimit(serverId, slowIds, placement.tier().listServerIds())
                         && isWithinLimit(serverId, slowIds, placement.root().hosts()));
     }
 

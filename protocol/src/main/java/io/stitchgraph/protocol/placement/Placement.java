@@ -23,19 +23,8 @@ import java.util.stream.Stream;
  *     that they are refused for good.
  */
 public record Placement(
-        long epoch,
-        List<ServerAddress> servers,
-        List<Integer> leavingServerIds,
-        Group root,
-        List<Group> shards,
-        LabelTier tier) {
+        long epoch, List<ServerAddress> servers, List<Integer> leavingServerIds, Group root, List<Group> shards) {
     public static final int ROOT = ServerStatus.ROOT_GROUP_ID;
-
-    /** For a cluster without tiers. */
-    public Placement(
-            long epoch, List<ServerAddress> servers, List<Integer> leavingServerIds, Group root, List<Group> shards) {
-        this(epoch, servers, leavingServerIds, root, shards, LabelTier.NONE);
-    }
 
     /**
      * One Raft group.
@@ -116,22 +105,17 @@ public record Placement(
         if (groupId != ROOT) {
             newShards.set(groupId, settled);
         }
-        return new Placement(epoch + 1, servers, leavingServerIds, groupId == ROOT ? settled : root, newShards, tier)
+        return new Placement(epoch + 1, servers, leavingServerIds, groupId == ROOT ? settled : root, newShards)
                 .removeDrainedServers();
     }
 
     /** Returns the next placement, with the same servers. */
     Placement withGroups(Group newRoot, List<Group> newShards) {
-        return new Placement(epoch + 1, servers, leavingServerIds, newRoot, newShards, tier);
-    }
-
-    /** Returns the next placement, with the same replicas. */
-    Placement withTier(LabelTier newTier) {
-        return new Placement(epoch + 1, servers, leavingServerIds, root, shards, newTier);
+        return new Placement(epoch + 1, servers, leavingServerIds, newRoot, newShards);
     }
 
     Placement withRoot(Group newRoot) {
-        return new Placement(epoch, servers, leavingServerIds, newRoot, shards, tier);
+        return new Placement(epoch, servers, leavingServerIds, newRoot, shards);
     }
 
     Placement removeDrainedServers() {
@@ -142,34 +126,20 @@ public record Placement(
         List<ServerAddress> remaining = servers.stream()
                 .filter(server -> stillLeaving.contains(server.id()) || !leavingServerIds.contains(server.id()))
                 .toList();
-        Set<Integer> remainingIds = remaining.stream().map(ServerAddress::id).collect(Collectors.toSet());
-        return new Placement(epoch, remaining, leavingServerIds, root, shards, tier.retainServers(remainingIds));
+        return new Placement(epoch, remaining, leavingServerIds, root, shards);
     }
 
     public static Placement decode(ByteReader reader) {
-        long epoch = reader.readVarint();
-        List<ServerAddress> servers = reader.readList(Placement::decodeServer);
-        LabelTier tier = LabelTier.NONE;
-        if (servers.isEmpty()) {
-            tier = LabelTier.decode(reader);
-            servers = reader.readList(Placement::decodeServer);
-        }
         return new Placement(
-                epoch,
-                servers,
+                reader.readVarint(),
+                reader.readList(Placement::decodeServer),
                 reader.readList(ByteReader::readVarint32),
                 Group.decode(reader),
-                reader.readList(Group::decode),
-                tier);
+                reader.readList(Group::decode));
     }
 
-    /** An empty list of servers announces a tier, so a placement without one has the format of earlier releases. */
     public void encode(ByteWriter writer) {
-        writer.writeVarint(epoch);
-        if (!tier.equals(LabelTier.NONE) || servers.isEmpty()) {
-            tier.encode(writer.writeVarint(0));
-        }
-        writer.writeList(servers, Placement::encodeServer);
+        writer.writeVarint(epoch).writeList(servers, Placement::encodeServer);
         root.encode(writer.writeList(leavingServerIds, (id, out) -> out.writeVarint(id)));
         writer.writeList(shards, Group::encode);
     }

@@ -65,8 +65,7 @@ public final class PlacementPlanner {
                         sortServers(settings.foundingServers()),
                         List.of(),
                         empty,
-                        Collections.nCopies(settings.shardCount(), empty),
-                        LabelTier.NONE.withTargetCount(settings.labelServerCount())),
+                        Collections.nCopies(settings.shardCount(), empty)),
                 Set.of(),
                 settings);
     }
@@ -114,16 +113,6 @@ public final class PlacementPlanner {
                 }
                 servers.add(added);
             }
-            case PlacementChange.SetLabelServerCount(int count) -> {
-                int maxCount = listStayingServers(current).size();
-                if (count > maxCount) {
-                    throw new IllegalArgumentException(
-                            "labelServerCount=%d exceeds the cluster's %d servers".formatted(count, maxCount));
-                }
-                return count == current.tier().targetCount()
-                        ? current
-                        : current.withTier(current.tier().withTargetCount(count));
-            }
             case PlacementChange.RemoveServer(int serverId) -> {
                 if (leavingIds.contains(serverId)
                         || current.getRemovedIds(settings).contains(serverId)) {
@@ -139,13 +128,7 @@ public final class PlacementPlanner {
             }
         }
         Placement next = plan(
-                new Placement(
-                        current.epoch() + 1,
-                        sortServers(servers),
-                        leavingIds,
-                        current.root(),
-                        current.shards(),
-                        current.tier()),
+                new Placement(current.epoch() + 1, sortServers(servers), leavingIds, current.root(), current.shards()),
                 downIds,
                 settings);
         // A root that waits for a server which does not run yet has four voters, so improveRoot grows it later.
@@ -375,13 +358,7 @@ public final class PlacementPlanner {
                         excludeServers(listShardServers(stayingServers, root.target(), settings), excludedIds), downIds)
                 .planShards(placement.shards(), placement.epoch() == 0);
         List<Placement.Group> shards = retargetShards(placement, targets);
-        return new Placement(
-                        placement.epoch(),
-                        placement.servers(),
-                        placement.leavingServerIds(),
-                        root,
-                        shards,
-                        placement.tier())
+        return new Placement(placement.epoch(), placement.servers(), placement.leavingServerIds(), root, shards)
                 .removeDrainedServers();
     }
 

@@ -18,7 +18,6 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.ImportRequest;
-import io.stitchgraph.protocol.message.MirrorMessage;
 import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
@@ -37,9 +36,8 @@ import io.stitchgraph.protocol.shard.label.LabelStore;
 import io.stitchgraph.protocol.shard.leader.ShardLeader;
 import io.stitchgraph.protocol.shard.log.ShardEntry;
 import io.stitchgraph.protocol.shard.log.ShardLog;
-import io.stitchgraph.protocol.shard.mirror.MirrorSource;
 import io.stitchgraph.protocol.shard.read.BanRecordBarrier;
-import io.stitchgraph.protocol.shard.read.LookupServer;
+import io.stitchgraph.protocol.shard.read.PublishedLabels;
 import io.stitchgraph.protocol.shard.read.RankingScanner;
 import io.stitchgraph.protocol.shard.read.SalvageScan;
 import io.stitchgraph.protocol.shard.read.ShardReader;
@@ -86,8 +84,6 @@ public final class ShardReplica implements StateMachine {
     private final DeltaFollower follower;
     private final Replica replica;
     private final ShardReader reader;
-    private final LookupServer lookups;
-    private final MirrorSource mirrorSource;
     private final EdgeReadBarrier barrier;
     private final BanRecordBarrier banBarrier;
     private final ShardScanner scanner;
@@ -116,7 +112,7 @@ public final class ShardReplica implements StateMachine {
             Scrubber scrubber,
             Runnable restartReplica,
             Runnable restartEmpty,
-            IntFunction<@Nullable LookupServer> localLookups,
+            IntFunction<@Nullable ShardReplica> localShards,
             Function<StateMachine, Replica> startReplica) {
         this.context = context;
         this.shardId = shardId;
@@ -136,9 +132,10 @@ public final class ShardReplica implements StateMachine {
         scrubber.addTarget(log.getStages().getChunks());
         replica = startReplica.apply(this);
         log.watchCheckpointTransfers(replica::isCheckpointInTransfer);
-        reader = new ShardReader(replica, follower, log);
-        lookups = new LookupServer(follower, reader::isServing, localLookups);
-        mirrorSource = new MirrorSource(context, replica, log);
+        reader = new ShardReader(replica, follower, log, homeShardId -> {
+            ShardReplica home = localShards.apply(homeShardId);
+            return home == null ? null : home.reader;
+        });
         barrier = new EdgeReadBarrier(context, shardId, log, rootLink, this::logAssignments);
         banBarrier = new BanRecordBarrier(log, barrier, this::logAssignments);
         scanner = new ShardScanner(context, reader, follower, log, barrier, banBarrier, this::findSalvageSnapshot);
@@ -302,12 +299,8 @@ public final class ShardReplica implements StateMachine {
                 serverId -> leadership != null && leadership.supervisor().isCaughtUp(serverId));
     }
 
-    public LookupServer getLookups() {
-        return lookups;
-    }
-
-    public void handleMirrorRequest(int senderId, MirrorMessage.Request request) {
-        mirrorSource.handleRequest(senderId, request);
+    public @Nullable PublishedLabels publishLabels() {
+        return reader.publishLabels();
     }
 
     public @Nullable CachedNeighborhoods publishNeighborhoods() {
@@ -316,7 +309,7 @@ public final class ShardReplica implements StateMachine {
 
     public void handleCall(Caller caller, GroupRequest groupRequest) {
         switch (groupRequest) {
-            case GroupRequest.Lookup lookup -> lookups.handleLookup(caller, lookup);
+            case GroupRequest.Lookup lookup -> reader.handleLookup(caller, lookup);
             case GroupRequest.FindBanDecisions search
             when search.awaitsLog() ->
                 barrier.runWhenStored(caller, search.version(), () -> reader.handleBanSearch(caller, search));
@@ -474,7 +467,6 @@ public final class ShardReplica implements StateMachine {
         }
         if (entry.isStage()) {
             follower.handleNewChunks();
-            mirrorSource.handleNewChunks();
         }
         notifyBarriers();
     }

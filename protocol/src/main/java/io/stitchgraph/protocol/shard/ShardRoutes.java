@@ -4,7 +4,6 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageRouter;
-import io.stitchgraph.protocol.message.MirrorMessage;
 import io.stitchgraph.protocol.message.RankingMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
@@ -34,7 +33,6 @@ public final class ShardRoutes {
 
     private void addHandlers() {
         addHandler(ShardUpdate.class, ShardUpdate::shardId, (shard, _, update) -> shard.handleUpdate(update));
-        addHandler(MirrorMessage.Request.class, MirrorMessage::shardId, ShardReplica::handleMirrorRequest);
         addHandler(ReplicaMessage.class, ReplicaMessage::shardId, ShardReplica::handleMessage);
         addHandler(
                 WitnessMessage.class,

@@ -125,13 +125,6 @@ class MessageCodecTest {
             new CallRequest(
                     1, Placement.ROOT, new GroupRequest.ManageOperations(new OperationRequest.ReadStatuses("a"))),
             new StreamMessage.FetchPlacement(4),
-            new CallRequest(
-                    1, Placement.ROOT, new GroupRequest.ChangePlacement(new PlacementChange.SetLabelServerCount(3))),
-            new MirrorMessage.RenewLease(1, -2, -3),
-            new MirrorMessage.Lease(
-                    new MirrorMessage.RenewLease(1, -2, -3), 4, new StageRequest.CommitRetention(5, 6, 7, 8)),
-            new MirrorMessage.FetchChunks(1, 2, 3),
-            new MirrorMessage.Chunks(new MirrorMessage.FetchChunks(1, 2, 3), List.of(new byte[] {4})),
             new RootCommand.FenceShard(1, 2048, Recovery.FORCED),
             new WitnessMessage.Survivor(1, WitnessMessage.Need.TERM, -2, 3, new LogPosition(4, 5), List.of(6), 7, 8),
             new WitnessMessage.Grant(1, -2, 3, new LogPosition(4, 5)),

@@ -113,15 +113,9 @@ public final class Peers {
         if (log.getMembership().equals(contactMembership) && now - majorityContactNanos < CONTACT_TIMEOUT_NANOS) {
             return true;
         }
-        return computeRemainingContactNanos() > 0;
-    }
-
-    /** Returns for how long {@link #hasMajorityContact} stays true without a further heartbeat, or 0. */
-    public long computeRemainingContactNanos() {
-        long now = loop.getNanoTime();
         contactMembership = log.getMembership();
         majorityContactNanos = now + contactMembership.findMajorityValue(id -> -getContactAgeNanos(id, now));
-        return Math.max(0, CONTACT_TIMEOUT_NANOS - (now - majorityContactNanos));
+        return now - majorityContactNanos < CONTACT_TIMEOUT_NANOS;
     }
 
     /** Returns the other members, as this replica and its peers know them: any of these views may be outdated. */

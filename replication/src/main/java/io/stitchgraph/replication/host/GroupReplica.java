@@ -167,11 +167,6 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
-    public long getRemainingContactNanos() {
-        return isVerified() ? peers.computeRemainingContactNanos() : 0;
-    }
-
-    @Override
     public List<Integer> getVoters() {
         return log.getMembership().voters();
     }

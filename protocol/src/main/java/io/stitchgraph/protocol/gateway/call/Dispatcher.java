@@ -77,15 +77,13 @@ public final class Dispatcher implements GroupCaller {
     private final Long2ObjectLinkedOpenHashMap<Pending> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Long> unavailableNanos = new Int2ObjectOpenHashMap<>();
     private final HedgePolicy hedges = new HedgePolicy();
-    private final ReplicaSelector replicaSelector;
-    private final ReplicaSelector mirrorSelector;
+    private final ReplicaSelector selector;
     private final CoalescingTask retryTask;
     private long nextCallNumber;
 
     public Dispatcher(ServerContext context) {
         this.context = context;
-        replicaSelector = new ReplicaSelector(context, /* usesMirrors= */ false);
-        mirrorSelector = new ReplicaSelector(context, /* usesMirrors= */ true);
+        selector = new ReplicaSelector(context);
         retryTask = new CoalescingTask(context, this::retryDueCalls);
         nextCallNumber = context.platform().random().nextLong();
         context.view()
@@ -101,9 +99,7 @@ public final class Dispatcher implements GroupCaller {
         pendingCalls.put(pending.request.callId(), pending);
         sendAttempt(
                 pending,
-                pending.isForLeader
-                        ? context.view().getLeader(groupId)
-                        : getSelector(pending).chooseFirstReplica(groupId));
+                pending.isForLeader ? context.view().getLeader(groupId) : selector.chooseFirstReplica(groupId));
     }
 
     @Override
@@ -207,7 +203,7 @@ public final class Dispatcher implements GroupCaller {
             }
             return;
         }
-        getSelector(pending).recordAnswer(groupId, senderId, pending.attemptCount);
+        selector.recordAnswer(groupId, senderId, pending.attemptCount);
         if (HedgePolicy.isPointRead(pending.request.groupRequest()) && senderId != context.serverId()) {
             hedges.addLookupSample(nowNanos - pending.progressNanos);
         } else if (HedgePolicy.isPointRead(pending.request.groupRequest())) {
@@ -223,9 +219,7 @@ public final class Dispatcher implements GroupCaller {
                 && nextId != senderId
                 && !pending.call.isAbandoned()
                 && ++pending.immediateAttemptCount
-                        < getSelector(pending)
-                                .listCandidates(pending.request.groupId())
-                                .size()) {
+                        < context.view().getHosts(pending.request.groupId()).size()) {
             sendAttempt(pending, nextId);
         } else {
             scheduleRetry(
@@ -235,15 +229,8 @@ public final class Dispatcher implements GroupCaller {
         }
     }
 
-    private ReplicaSelector getSelector(Pending pending) {
-        return context.view().isLabelServer() && pending.request.groupRequest() instanceof GroupRequest.Lookup
-                ? mirrorSelector
-                : replicaSelector;
-    }
-
     private int findNextHost(Pending pending) {
-        return getSelector(pending)
-                .chooseNextReplica(pending.request.groupId(), pending.targetId, pending.attemptCount);
+        return selector.chooseNextReplica(pending.request.groupId(), pending.targetId, pending.attemptCount);
     }
 
     /**
@@ -321,7 +308,7 @@ public final class Dispatcher implements GroupCaller {
 
     private void retryCall(Pending pending, long nowNanos) {
         int groupId = pending.request.groupId();
-        List<Integer> hosts = getSelector(pending).listCandidates(groupId);
+        List<Integer> hosts = context.view().getHosts(groupId);
         Long lastUnavailableNanos = unavailableNanos.get(groupId);
         boolean wasUnavailable = lastUnavailableNanos != null && nowNanos - lastUnavailableNanos < UNAVAILABLE_NANOS;
         long limitNanos = wasUnavailable ? STILL_UNAVAILABLE_NANOS : UNAVAILABLE_NANOS;

@@ -14,20 +14,11 @@ final class ReplicaSelector {
     private record FallbackReplica(int serverId, long startNanos) {}
 
     private final ServerContext context;
-    private final boolean usesMirrors;
     private final Int2ObjectOpenHashMap<FallbackReplica> fallbacksByShard = new Int2ObjectOpenHashMap<>();
 
-    /** usesMirrors is true for the lookups of a label server. */
-    ReplicaSelector(ServerContext context, boolean usesMirrors) {
+    ReplicaSelector(ServerContext context) {
         this.context = context;
-        this.usesMirrors = usesMirrors;
         context.view().addExclusionListener(fallbacksByShard::clear);
-    }
-
-    List<Integer> listCandidates(int groupId) {
-        return usesMirrors
-                ? context.view().listLabelCopies(groupId)
-                : context.view().getHosts(groupId);
     }
 
     int chooseFirstReplica(int shardId) {
@@ -36,19 +27,12 @@ final class ReplicaSelector {
             return fallback.serverId();
         }
         fallbacksByShard.remove(shardId);
-        return getNearestId(shardId);
+        return context.view().getNearestHost(shardId);
     }
 
     /** Returns the replica after previousId. The second attempt skips avoided servers, and later ones try all. */
     int chooseNextReplica(int shardId, int previousId, int attemptCount) {
-        List<Integer> hosts = listCandidates(shardId);
-        if (attemptCount == 1 && usesMirrors) {
-            for (int serverId : hosts) {
-                if (serverId != previousId && !context.view().getAvoidedIds().contains(serverId)) {
-                    return serverId;
-                }
-            }
-        }
+        List<Integer> hosts = context.view().getHosts(shardId);
         int previousIndex = hosts.indexOf(previousId);
         for (int offset = 1; attemptCount == 1 && offset < hosts.size(); offset++) {
             int serverId = hosts.get((previousIndex + offset) % hosts.size());
@@ -59,14 +43,8 @@ final class ReplicaSelector {
         return hosts.get((previousIndex + 1) % hosts.size());
     }
 
-    private int getNearestId(int shardId) {
-        return usesMirrors
-                ? context.view().getNearestLabelCopy(shardId)
-                : context.view().getNearestHost(shardId);
-    }
-
     void recordAnswer(int shardId, int senderId, int attemptCount) {
-        if (senderId == getNearestId(shardId)) {
+        if (senderId == context.view().getNearestHost(shardId)) {
             fallbacksByShard.remove(shardId);
         } else if (attemptCount > 1) {
             fallbacksByShard.put(shardId, new FallbackReplica(senderId, context.getNanoTime()));

@@ -145,7 +145,7 @@ public final class Lookups {
 
     /** Returns true if the key with keyHash is normally looked up on this server. */
     public boolean isLocal(long keyHash) {
-        return context.view().getNearestLabelCopy(context.partitioner().getShard(keyHash)) == context.serverId();
+        return context.view().getNearestHost(context.partitioner().getShard(keyHash)) == context.serverId();
     }
 
     /** The key is a range of array. */

@@ -185,8 +185,10 @@ public final class Writes {
      * resolving them again adds to the load that made them expire.
      */
     private long computeCostLimit(int minLimit) {
-        int windowShare =
-                context.settings().windowEntryCount() / context.view().countTierServers() / context.gatewayCount() / 2;
+        int windowShare = context.settings().windowEntryCount()
+                / context.view().getPlacement().servers().size()
+                / context.gatewayCount()
+                / 2;
         return Math.clamp(windowShare, minLimit, MAX_COST_LIMIT);
     }
 }

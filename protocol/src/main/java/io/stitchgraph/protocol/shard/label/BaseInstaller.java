@@ -6,7 +6,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.StageRequest;
-import io.stitchgraph.protocol.shard.stage.BaseSource;
+import io.stitchgraph.protocol.shard.stage.ShardStages;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -59,7 +59,7 @@ final class BaseInstaller {
     }
 
     /** Starts the work unless it is running or done. It takes the turn of a snapshot, so a server builds one index at a time. */
-    void installBase(BaseSource stages) {
+    void installBase(ShardStages stages) {
         if (stages.getRetention().baseId() != baseId && !isRunning) {
             baseId = stages.getRetention().baseId();
             minIndexBytes = 0;
@@ -88,10 +88,6 @@ final class BaseInstaller {
         });
     }
 
-    boolean hasFailed() {
-        return hasFailed;
-    }
-
     /** Returns true while the last attempt would outgrow the memory again. */
     boolean lacksMemory() {
         return labels.isLoaded() && minIndexBytes > computeMaxIndexBytes();
@@ -103,7 +99,7 @@ final class BaseInstaller {
         return labels.getIndex(0).getMemoryBytes() <= maxBytes ? Long.MAX_VALUE : maxBytes;
     }
 
-    private boolean needsBase(BaseSource stages) {
+    private boolean needsBase(ShardStages stages) {
         return labels.isLoaded()
                 && labels.getBase().version() < stages.getRetention().baseVersion()
                 && !guard.hasLostVersion();

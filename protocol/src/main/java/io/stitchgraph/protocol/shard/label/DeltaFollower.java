@@ -10,8 +10,8 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StageRequest;
-import io.stitchgraph.protocol.shard.stage.BaseSource;
 import io.stitchgraph.protocol.shard.stage.ChunkStore;
+import io.stitchgraph.protocol.shard.stage.ShardStages;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.storage.history.DeltaBlock;
 import io.stitchgraph.storage.history.DeltaHistory;
@@ -129,14 +129,9 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     }
 
     /** Starts to replace the labels up to the base that stages has, unless that is running or done. */
-    public void installBase(BaseSource stages) {
+    public void installBase(ShardStages stages) {
         repair.setBaseVersion(stages.getRetention().baseVersion());
         baseInstaller.installBase(stages);
-    }
-
-    /** Returns true if the last step of {@link #installBase} has found the files incomplete. */
-    public boolean hasFailedInstallation() {
-        return baseInstaller.hasFailed();
     }
 
     /** Returns true while {@link #installBase} waits for the memory for a second index. */

@@ -13,20 +13,13 @@ public record LabelResources(
         SnapshotLimiter snapshotLimiter,
         ActivationLimiter activationLimiter,
         DeltaBudget deltaBudget,
-        FetchLimiter fetchLimiter,
-        String directoryName) {
+        FetchLimiter fetchLimiter) {
     public LabelResources(ServerContext context, LongSupplier maxRebuildBytes) {
         this(
                 maxRebuildBytes,
                 new SnapshotLimiter(context.platform().loop()),
                 new ActivationLimiter(),
                 new DeltaBudget(context.platform().memory()),
-                new FetchLimiter(context.platform().loop(), context.messenger(), context.view()),
-                "history");
-    }
-
-    /** Returns the same limits, for stores whose files are in another directory. */
-    public LabelResources withDirectoryName(String name) {
-        return new LabelResources(maxRebuildBytes, snapshotLimiter, activationLimiter, deltaBudget, fetchLimiter, name);
+                new FetchLimiter(context.platform().loop(), context.messenger(), context.view()));
     }
 }

@@ -447,7 +447,7 @@ public final class LabelStore implements Scrubber.Target {
     }
 
     public String getPath(String fileName) {
-        return resources.directoryName() + "/" + shardId + "/" + fileName;
+        return "history/" + shardId + "/" + fileName;
     }
 
     private void load() {

@@ -13,12 +13,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,13 +38,6 @@ public final class ChunkStore implements Scrubber.Target {
 
         int tailBytes;
         int chunkCount;
-
-        ChunkFile findFile(int chunkIndex) {
-            return files.stream()
-                    .filter(file -> chunkIndex < file.endIndex())
-                    .findFirst()
-                    .orElseThrow();
-        }
     }
 
     private final ServerContext context;
@@ -140,42 +131,6 @@ public final class ChunkStore implements Scrubber.Target {
         }
     }
 
-    /** Drops the stages that isUnused accepts, and deletes their files. Only for a store without checkpoints. */
-    public void deleteStages(LongPredicate isUnused) {
-        List.copyOf(stages.keySet()).stream().filter(isUnused::test).forEach(this::dropStage);
-        deleteDroppedFiles(List.of());
-    }
-
-    /** Passes about maxBytes of the chunks from firstIndex on, which the stage must have, or none if their file is damaged. */
-    public void readChunks(long stageId, int firstIndex, int maxBytes, Consumer<List<byte[]>> onDone) {
-        Stage stage = Objects.requireNonNull(stages.get(stageId));
-        int tailIndex = firstIndex - (stage.chunkCount - stage.tail.size());
-        if (tailIndex >= 0) {
-            onDone.accept(copyRange(stage.tail, tailIndex, maxBytes));
-            return;
-        }
-        ChunkFile file = stage.findFile(firstIndex);
-        // The worker writes a file before it runs this. The scrubber reports damage.
-        context.runOnWorker(
-                worker,
-                () -> {
-                    try {
-                        return copyRange(file.readChunks(directory, binding), firstIndex - file.firstIndex(), maxBytes);
-                    } catch (CorruptDataException _) {
-                        return List.<byte[]>of();
-                    }
-                },
-                onDone);
-    }
-
-    private static List<byte[]> copyRange(List<byte[]> chunks, int startIndex, int maxBytes) {
-        int endIndex = startIndex;
-        for (int byteCount = 0; endIndex < chunks.size() && byteCount < maxBytes; endIndex++) {
-            byteCount += chunks.get(endIndex).length;
-        }
-        return List.copyOf(chunks.subList(startIndex, endIndex));
-    }
-
     /** Returns null if the stage lacks the chunk, or if it must be read first. In that case onRead runs afterwards. */
     public byte @Nullable [] findChunk(long stageId, int index, Runnable onRead) {
         Stage stage = stages.get(stageId);
@@ -186,7 +141,10 @@ public final class ChunkStore implements Scrubber.Target {
         if (tailIndex >= 0) {
             return stage.tail.get(tailIndex);
         }
-        ChunkFile file = stage.findFile(index);
+        ChunkFile file = stage.files.stream()
+                .filter(candidate -> index < candidate.endIndex())
+                .findFirst()
+                .orElseThrow();
         List<byte[]> chunks = unwrittenFiles.getOrDefault(file, lastRead.get(file));
         if (chunks == null) {
             readFile(file, onRead);
@@ -230,7 +188,12 @@ public final class ChunkStore implements Scrubber.Target {
         List<ChunkFile> files =
                 stages.values().stream().flatMap(stage -> stage.files.stream()).toList();
         writer.writeList(files, ChunkFile::encode);
-        deleteDroppedFiles(files);
+        // A late duplicate of a call can have brought a dropped file back.
+        droppedFiles.stream().filter(file -> !files.contains(file)).forEach(file -> {
+            writtenChecksums.remove(file.getName());
+            worker.execute(() -> directory.deleteEntry(file.getName()));
+        });
+        droppedFiles.clear();
         hasUnlinkedStage = false;
         return target -> {
             try {
@@ -321,15 +284,6 @@ public final class ChunkStore implements Scrubber.Target {
     public void close() {
         isClosed = true;
         restoreFiles(List.of());
-    }
-
-    private void deleteDroppedFiles(List<ChunkFile> usedFiles) {
-        // A late duplicate of a call can have brought a dropped file back.
-        droppedFiles.stream().filter(file -> !usedFiles.contains(file)).forEach(file -> {
-            writtenChecksums.remove(file.getName());
-            worker.execute(() -> directory.deleteEntry(file.getName()));
-        });
-        droppedFiles.clear();
     }
 
     private void discardDamagedState(CorruptDataException damage) {

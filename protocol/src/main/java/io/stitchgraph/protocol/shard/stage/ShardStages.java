@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The part of a shard's replicated state that operations have staged: the base of the last retention, the rules of removals, the state of each load's edges, which are in the
  * edge store, and the label chunks. Owned by the event loop.
  */
-public final class ShardStages implements BaseSource {
+public final class ShardStages {
     /** A load is CLOSED once its edges are committed or dropped. It stays listed, so that it takes no late edges. */
     public enum LoadState {
         OPEN,
@@ -96,18 +96,15 @@ public final class ShardStages implements BaseSource {
         this.chunks = chunks;
     }
 
-    @Override
     public ChunkStore getChunks() {
         return chunks;
     }
 
-    @Override
     public StageRequest.CommitRetention getRetention() {
         return retention;
     }
 
     /** Returns the committed stages that have chunks. */
-    @Override
     public List<Long> listCommittedStages() {
         return chunks.getStageIds().stream().filter(committedStageIds::contains).toList();
     }
