@@ -1,5 +1,7 @@
 # Two tiers
 
+**The tiers are removed.** Commit 737e6eb0 is the last that has them, with their manual in `docs/internals/tiers.md` and `docs/sizing.md`. Commit 1057bfb7 removes them.
+
 **Problem.** On 200 small machines the tail of a check follows packets and slow machines. The same load on 36 of them had 0.68 to 0.90 times the p99 and a seventh of the frames
 ([where the time goes](where-the-time-goes.md)). But 36 machines cannot hold the edges of the target graph. Its labels take 51 bytes a node, which is 102 GB for each copy.
 
