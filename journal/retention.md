@@ -24,6 +24,20 @@ order of the items, a position that also names its last key can continue on eith
 A retention as a job would have blocked every removal for as long as one server is down. It is therefore only a replicated oldest version, and a poll that finds out what is left. Replicating the phases
 was not needed, because repeating one costs only another checkpoint.
 
+## Disk space
+
+The first design wrote the bases without a look at the disks. All replicas of a shard store the same chunks at the same time, so a cluster near its margin could fill a majority of them completely.
+
+| Option | Verdict |
+| --- | --- |
+| Require spare space beyond the margin | A cluster that refuses edges could never free its disks with a retention. |
+| Pause the writer while a disk is low | Exact, but it leaves partial bases that keep edges refused, and several shards can block each other. Not built. |
+| Count the bytes in a first walk of the index | Exact, for twice the leader's work and another phase. Not built. |
+| Each server compares an estimate with its disk in the first phase, and may use three quarters of the margin | Chosen. It needs no message and no state. |
+
+For 80,000 nodes in the simulation, the bases took 0.22, 0.32 and 0.81 times the index's memory with keys of about 7, 27 and 207 bytes. The estimate is a half, which also leaves room for the copy of the later history,
+and at most 320 bytes for each node that exists, so that a retention after a large removal can run on a full disk.
+
 ## Edges
 
 Hidden entries could be left to the ordinary merges, but an erasure needs an end, and a rule can only be dropped once no run has an entry that it hides. So each store runs one full merge. This rewrites all edges for a

@@ -172,11 +172,30 @@ At b3a8eb2, 1,499 of the seeds 3,000,000 to 3,001,499 passed. Seed 3,000,313 fou
 removed 60.01 s earlier. `LocalReplicas` deleted that directory after a fixed 60 s, and the check for leftover files waits just as long. So a moved replica's
 edges kept their disk space for a minute. It is now [deleted when the replica's work has ended](bugs/scratch-files-deleted-by-timer.md).
 
-## Open seeds
+## A restored replica never had the edges of the newest version
 
-All of 7100001 to 7110000 passed on 3f692d51. On 137f7117, whose seeds also set `historyDays` and start retentions beside removals, three of 7200001 to 7204000 failed. None is diagnosed.
+All of 7100001 to 7110000 passed on 3f692d51. On 137f7117, whose seeds also set `historyDays` and start retentions beside removals, three of 7200001 to 7204000 failed.
 
-| Seed | Failure |
-| --- | --- |
-| 7202044 | A retention stays running for 2 minutes after the faults, in the phase "server 1 is catching up on shard 3". |
-| 7200420, 7201382 | The final check reads a version that a retention has deleted. Either the check missed a late retention, or one deleted too much. |
+**Seen** in seed 7202044: a retention stayed in the phase "server 1 is catching up on shard 3", although all servers were ready.
+
+**Cause.** `EdgeReadBarrier` compares the root's shipping status with the log's cut at each new status and each applied entry. A replica had received the last status while it restored a checkpoint, and the
+shard was idle, so neither followed. A leader normally hides this, because it logs its own edge version within 500 ms. Here that replica took over first. Any read of the newest version's edges on it would have waited too, until the next write.
+
+**Fix.** The barriers also run after a restore. Script: `IdleCheckpointTest`. Scripts that emptied one disk passed without the fix, because the old leader logged the version. This one restarts all three replicas.
+
+## A wrong check: `historyDays` deleted a version during its read
+
+Seeds 7200420 and 7201382 failed on the read of the version before a load, and not in the final audit as first assumed. The check tested once that no retention had deleted that version, and then retried the read for 30 s.
+A retention started in between. Both were due, as a log of the scheduler's decision showed:
+
+| Seed | `historyDays` | Age of the new oldest version | The version that was read |
+| --- | --- | --- | --- |
+| 7200420 | 1.080 s | 1.255 s | Before the last recovery, so at least 2.6 s old |
+| 7201382 | 2.816 s | 2.879 s | 112 versions earlier |
+
+The read now also ends with `VERSION_EXPIRED`, which the client accepts only below the oldest version of a known retention. `HistoryDaysWorkload` still checks that none starts early. Script: `OperationWorkloadTest`.
+
+## A wrong fault: six servers with a root of three
+
+Seed 791 destroyed a root voter and cut the power of all servers, 0.24 s after the sixth server had been added. The root still had three voters, which the design does not promise to recover by itself.
+The injector had counted servers, and now also counts the voters. Script: `FaultInjectorTest`.

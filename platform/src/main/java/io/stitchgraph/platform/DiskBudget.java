@@ -7,6 +7,7 @@ package io.stitchgraph.platform;
 public final class DiskBudget {
     private static final long MAX_MARGIN_BYTES = 1L << 30;
     private static final int MARGIN_DIVISOR = 5;
+    private static final int MIN_FREE_DIVISOR = 4;
 
     private final Directory directory;
     private final MergeBudget mergeBudget = new MergeBudget();
@@ -18,6 +19,11 @@ public final class DiskBudget {
 
     public static long computeMarginBytes(Directory.Space space) {
         return Math.min(space.totalBytes() / MARGIN_DIVISOR, MAX_MARGIN_BYTES);
+    }
+
+    /** Returns the part of the margin that large bans and retentions leave free. */
+    public static long computeMinFreeBytes(Directory.Space space) {
+        return computeMarginBytes(space) / MIN_FREE_DIVISOR;
     }
 
     public MergeBudget getMergeBudget() {

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol;
 
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.RetentionMessage;
@@ -48,6 +50,9 @@ final class RetentionAgent {
             String shardWait = shard.handleRetentionPoll(poll);
             wait = shardWait == null ? wait : "is " + shardWait + " on shard " + shard.getShardId();
         }
+        if (wait == null && poll.phase() == RetentionMessage.Phase.PREPARE) {
+            wait = describeDiskShortage(poll.oldestVersion());
+        }
         if (wait != null || (purge != null && purge.isOutdated())) {
             purge = null;
         }
@@ -58,5 +63,21 @@ final class RetentionAgent {
             purge = replicas.getHost().startPurge();
         }
         return purge.advancePurge();
+    }
+
+    /**
+     * Returns null if the bases of all replicas fit the disk. They may use most of its margin, so that a retention can
+     * free a disk that refuses edges.
+     */
+    private @Nullable String describeDiskShortage(long oldestVersion) {
+        long baseBytes = replicas.getShards().values().stream()
+                .mapToLong(shard -> shard.estimateBaseBytes(oldestVersion))
+                .sum();
+        Directory.Space space = context.platform().dataDirectory().getSpace();
+        long missingBytes = baseBytes + DiskBudget.computeMinFreeBytes(space) - space.freeBytes();
+        return baseBytes == 0 || missingBytes <= 0
+                ? null
+                : "is out of disk space for the labels of the oldest version, which need about %d MiB more"
+                        .formatted(Math.ceilDiv(missingBytes, 1 << 20));
     }
 }

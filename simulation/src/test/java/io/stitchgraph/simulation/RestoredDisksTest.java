@@ -149,9 +149,6 @@ class RestoredDisksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "the root does not learn the oldest version of a shard")
     void advisesSalvageAfterRetentionThatRestoredRootLacks() {
         ScriptedCluster script = restoreRootFromBeforeRetention();
 

@@ -523,6 +523,48 @@ class RetentionTest {
                 .toList();
     }
 
+    /** A base is written on all replicas at once, so it could fill their disks and stop the shard. */
+    @Test
+    void waitsForTheDiskSpaceOfTheBases() {
+        long version = removals.loadEdges(createStar("hub:", 10_000)).getVersion();
+        limitFreeDisk(sumLabelBytes() / 10);
+
+        Retainer retainer = startRetention(version);
+        script.runFor(Duration.ofSeconds(10));
+
+        assertThat(retainer.isDone()).isFalse();
+        assertThat(retainer.findStatus().progress().phase()).contains("server 0 is out of disk space");
+        assertThat(new DiskEditor(script.getServer(0).getDisk()).listPaths("history/.*/base-.*"))
+                .isEmpty();
+
+        // Edges are still refused, which a retention must be able to end.
+        limitFreeDisk(sumLabelBytes());
+        waitForEnd(retainer);
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void freesAFullDiskIfFewNodesRemain() {
+        removals.loadEdges(createStar("hub:", 10_000));
+        Remover remover = removals.startRemoval(
+                Selection.selectNodes(List.of("hub:"), /* blocks= */ false), /* removesIsolatedNodes= */ true);
+        long version = removals.waitForResult(remover).version();
+        limitFreeDisk(sumLabelBytes() / 10);
+
+        runRetention(version);
+
+        assertThat(new DiskEditor(script.getServer(0).getDisk()).listPaths("history/.*/base-.*"))
+                .hasSize(3);
+    }
+
+    /** usableBytes is the space above the quarter of the margin at which a server refuses large bans. */
+    private void limitFreeDisk(long usableBytes) {
+        script.cluster
+                .getServerIds()
+                .forEach(id -> script.getServer(id).getDisk().setFreeBytes((256 << 20) + usableBytes));
+        script.runFor(Duration.ofSeconds(2));
+    }
+
     private void limitFreeMemory(long freeBytes) {
         script.runFor(Duration.ofSeconds(10));
         long maxBytes = freeBytes

@@ -97,6 +97,7 @@ public sealed interface RecoveryCheckMessage extends Message {
      * @param isLoaded false while the labels are being loaded, so that version and the last block are unknown
      * @param isDiskStalled true while a read of the server's disk does not return, so that the load may never end
      * @param lastBlockChecksum the CRC32C of the deltas of lastBlockVersion
+     * @param oldestVersion a retention has deleted this replica's earlier versions, or is deleting them
      */
     record ShardPosition(
             int shardId,
@@ -107,7 +108,8 @@ public sealed interface RecoveryCheckMessage extends Message {
             long version,
             long lastBlockVersion,
             int lastBlockChecksum,
-            HandoverPositions handover) {
+            HandoverPositions handover,
+            long oldestVersion) {
 
         static ShardPosition decode(ByteReader reader) {
             return new ShardPosition(
@@ -119,7 +121,8 @@ public sealed interface RecoveryCheckMessage extends Message {
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readInt(),
-                    HandoverPositions.decode(reader));
+                    HandoverPositions.decode(reader),
+                    reader.readVarint());
         }
 
         void encode(ByteWriter writer) {
@@ -129,6 +132,7 @@ public sealed interface RecoveryCheckMessage extends Message {
                     .writeBoolean(isLeader);
             writer.writeVarint(loggedCutIndex).writeVarint(version);
             handover.encode(writer.writeVarint(lastBlockVersion).writeInt(lastBlockChecksum));
+            writer.writeVarint(oldestVersion);
         }
     }
 }

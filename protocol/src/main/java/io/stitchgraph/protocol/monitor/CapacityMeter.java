@@ -26,9 +26,6 @@ final class CapacityMeter {
     private static final double MAX_SHARE_FOR_LARGE_BANS = 0.95;
     private static final double MAX_SHARE_FOR_SMALL_BANS = 0.99;
 
-    /** Large bans may use the disk's margin down to this fraction of it. */
-    private static final int LARGE_BAN_MARGIN_DIVISOR = 4;
-
     private static final long MIN_FREE_BYTES_FOR_SMALL_BANS = 128 << 10;
 
     private final int serverId;
@@ -110,7 +107,7 @@ final class CapacityMeter {
         if (disk.freeBytes() >= diskMarginBytes) {
             return null;
         }
-        int maxBanCount = disk.freeBytes() >= diskMarginBytes / LARGE_BAN_MARGIN_DIVISOR
+        int maxBanCount = disk.freeBytes() >= DiskBudget.computeMinFreeBytes(disk)
                 ? Integer.MAX_VALUE
                 : disk.freeBytes() >= MIN_FREE_BYTES_FOR_SMALL_BANS ? ResourceExhaustion.SMALL_BAN_COUNT : 0;
         return new ResourceExhaustion(

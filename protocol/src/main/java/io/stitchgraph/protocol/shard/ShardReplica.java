@@ -384,6 +384,10 @@ public final class ShardReplica implements StateMachine {
                 poll, leadership == null ? null : leadership.leader().getStages());
     }
 
+    public long estimateBaseBytes(long oldestVersion) {
+        return retention.estimateBaseBytes(oldestVersion);
+    }
+
     public void handleRankingRequest(int senderId, RankingScan.Request request) {
         rankingScanner.handleRequest(senderId, request);
     }
@@ -421,7 +425,10 @@ public final class ShardReplica implements StateMachine {
                 Math.max(labels.getVersion(), labels.getNewestBlock().version()),
                 labels.getNewestBlock().version(),
                 labels.getNewestBlock().computeChecksum(),
-                log.getShipping().getPositions());
+                log.getShipping().getPositions(),
+                Math.max(
+                        labels.getBase().version(),
+                        log.getStages().getRetention().oldestVersion()));
     }
 
     public void handleExclusionChange() {

@@ -119,7 +119,8 @@ class MessageCodecTest {
                             5,
                             6,
                             -7,
-                            new HandoverPositions(List.of(new Shipment.Watermark(5, 6, 7)), List.of(8L), 9)))),
+                            new HandoverPositions(List.of(new Shipment.Watermark(5, 6, 7)), List.of(8L), 9),
+                            10))),
             new StreamMessage.ClusterOverview(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7)), 8, 9, 10),
             new RootCommand.ChangeOperation(new OperationChange.Claim(1, 2, 3, -4)),
             new CallRequest(

@@ -63,6 +63,9 @@ public final class RootRecoveryCheck {
     /** The newest version whose edges the leader of each shard has received. None is shipped during the check. */
     private final Map<Integer, Long> edgeVersionsByShard = new TreeMap<>();
 
+    /** The highest oldest version of a shard replica. A restored root may lack the retention that has set it. */
+    private long shardOldestVersion;
+
     private boolean hasFailed;
 
     /** @param onPassed is called in each round from the first that passes until {@link #close} */
@@ -106,6 +109,9 @@ public final class RootRecoveryCheck {
     }
 
     public void handlePositions(int serverId, RecoveryCheckMessage.Positions positions) {
+        positions
+                .shards()
+                .forEach(position -> shardOldestVersion = Math.max(shardOldestVersion, position.oldestVersion()));
         boolean isConsistent = Math.max(positions.latestVersion(), positions.rootVersion()) <= state.getVersion()
                 && positions.shards().stream().allMatch(this::isInHistory);
         if (!isConsistent && !hasFailed) {
@@ -192,10 +198,10 @@ public final class RootRecoveryCheck {
                 : "the root group lacks versions that another server has seen, so its disks are older copies, and it is"
                         + " read-only; restore every disk from one moment, or";
         long certainVersion = edgeVersionsByShard.values().stream().reduce(getCertainVersion(state), Math::min);
-        return certainVersion <= state.getMetadata().getOldestVersion()
-                        || certainVersion
-                                < Math.max(
-                                        state.getOldestVersion(), context.view().getOldestVersion())
+        long oldestVersion = Math.max(
+                shardOldestVersion,
+                Math.max(state.getOldestVersion(), context.view().getOldestVersion()));
+        return certainVersion <= state.getMetadata().getOldestVersion() || certainVersion < oldestVersion
                 ? loss
                         + " export each shard with content=salvage, because no version with edges is certain, at version=0"
                 : loss + " export the graph at version=" + certainVersion;

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.shard.retention;
 
+import io.stitchgraph.core.Keys;
+import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.RetentionMessage;
 import io.stitchgraph.protocol.message.StageRequest;
@@ -24,6 +26,9 @@ public final class ShardRetention {
         boolean isStarted;
         boolean isDone;
     }
+
+    /** The longest key, with its label, its versions and a link. */
+    private static final int MAX_BASE_BYTES_PER_NODE = Keys.MAX_LENGTH + 64;
 
     private final ServerContext context;
     private final ShardLog log;
@@ -94,6 +99,18 @@ public final class ShardRetention {
                     : "deleting files";
         }
         return wait;
+    }
+
+    /**
+     * Returns about how much disk the base of oldestVersion will add, or 0 if the log has it. A base takes 0.2 times the
+     * index's memory with short keys and 0.8 times with the longest. The replica must have completed the first phase.
+     */
+    public long estimateBaseBytes(long oldestVersion) {
+        if (log.getStages().getRetention().oldestVersion() >= oldestVersion) {
+            return 0;
+        }
+        LabelIndex index = labels.getIndex(0);
+        return Math.min(index.getMemoryBytes() / 2, index.getNodeCount() * MAX_BASE_BYTES_PER_NODE);
     }
 
     private @Nullable String prepareReplica(RetentionMessage.Poll poll) {
