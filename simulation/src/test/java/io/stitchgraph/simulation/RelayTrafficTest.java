@@ -17,4 +17,17 @@ final class RelayTrafficTest {
         // The load has risen: each further query adds a lookup and its response. Paced links merge their frames.
         assertThat(high.messageRate() - low.messageRate()).isGreaterThan(2 * (40_000 - 10_000));
     }
+
+    @Test
+    void pacesLinksOnlyWithoutDedicatedServers() {
+        assertThat(measureMessagesPerFrame(0)).isGreaterThan(1.5);
+        assertThat(measureMessagesPerFrame(16)).isLessThan(1.5);
+    }
+
+    private static double measureMessagesPerFrame(int dedicatedThreshold) {
+        var meter = new TrafficMeter(16, 16, dedicatedThreshold);
+        meter.measureRoundTrips();
+        TrafficMeter.Traffic traffic = meter.measureTraffic(0, 100_000, Duration.ofMillis(100));
+        return traffic.messageRate() / traffic.totalRate();
+    }
 }

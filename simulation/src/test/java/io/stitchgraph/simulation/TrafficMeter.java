@@ -107,6 +107,9 @@ public final class TrafficMeter {
         @Option(names = "--relay-threshold")
         int relayThreshold = ClusterSettings.DEFAULT_RELAY_THRESHOLD;
 
+        @Option(names = "--dedicated-threshold")
+        int dedicatedThreshold = ClusterSettings.DEFAULT_DEDICATED_THRESHOLD;
+
         @Option(names = "--zones", description = "The round trip is 0.2 ms within a zone, and 2.2 ms between zones.")
         boolean hasDistantZones;
 
@@ -138,12 +141,17 @@ public final class TrafficMeter {
     }
 
     TrafficMeter(int serverCount, int relayThreshold) {
+        this(serverCount, relayThreshold, ClusterSettings.DEFAULT_DEDICATED_THRESHOLD);
+    }
+
+    TrafficMeter(int serverCount, int relayThreshold, int dedicatedThreshold) {
         this(CommandLine.populateCommand(
                 new Options(),
                 String.valueOf(serverCount),
                 "0",
                 "0",
                 "--relay-threshold=" + relayThreshold,
+                "--dedicated-threshold=" + dedicatedThreshold,
                 "--checkpoint-bytes=" + (256 << 10)));
     }
 
@@ -164,7 +172,7 @@ public final class TrafficMeter {
                         HEAVY_THRESHOLD,
                         options.checkpointBytes,
                         options.relayThreshold,
-                        defaults.dedicatedThreshold()));
+                        options.dedicatedThreshold));
         addDelays(options);
         cluster.waitUntilReady();
         router = new ClientRouter(cluster, random);
@@ -186,8 +194,7 @@ public final class TrafficMeter {
         meter.cluster.getScheduler().runFor(SHIPPING_DELAY);
         meter.gatewayIds.forEach(
                 id -> meter.cluster.getNetwork().setServerDelay(id, Duration.ofNanos(1000L * options.delayMicros)));
-        meter.startLoad(PROBING_EDGE_RATE, 0, PROBING_DELAY);
-        meter.cluster.getScheduler().runFor(PROBING_DELAY);
+        meter.measureRoundTrips();
         // A request of whole rounds has a fixed number of edges.
         meter.position = Math.ceilDiv(meter.position, SyntheticGraph.ROUND_PAYMENTS) * SyntheticGraph.ROUND_PAYMENTS;
         meter.requestPaymentCount = options.requestPaymentCount;
@@ -196,6 +203,12 @@ public final class TrafficMeter {
         System.out.printf(
                 "%s%n%s%nper second: %s%n%s%n",
                 meter.frameTypes.formatRates(duration), traffic, meter.counterRates, meter.takeLatencies());
+    }
+
+    /** Runs a light load until the servers know their round trips. */
+    void measureRoundTrips() {
+        startLoad(PROBING_EDGE_RATE, 0, PROBING_DELAY);
+        cluster.getScheduler().runFor(PROBING_DELAY);
     }
 
     GraphCluster getCluster() {

@@ -372,6 +372,10 @@ public final class ClusterView implements Cloneable {
         return relayTopology.getGroupCount() > 0;
     }
 
+    public boolean hasDedicatedRelays() {
+        return relayTopology.hasDedicatedRelays();
+    }
+
     /** Returns the servers that are relays unless they are avoided. */
     public List<Integer> listDefaultRelays() {
         return relayTopology.listDefaultRelays();

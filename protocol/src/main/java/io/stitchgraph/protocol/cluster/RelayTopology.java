@@ -43,6 +43,10 @@ final class RelayTopology {
         }
     }
 
+    boolean hasDedicatedRelays() {
+        return hasDedicatedRelays;
+    }
+
     /** Returns 0 if the cluster uses no relays. */
     int getGroupCount() {
         return groups.size();

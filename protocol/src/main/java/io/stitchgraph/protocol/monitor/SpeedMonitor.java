@@ -65,7 +65,9 @@ public final class SpeedMonitor {
                 roundTripProber.computeRoundTripMicros(),
                 zoneProber.computeRoundTripMicros(),
                 syncMeter.measureSyncMicros(context.getNanoTime()));
-        context.messenger().setRoundTripNanos(1000 * latencies.roundTripMicros());
+        // Among that many servers a held message rarely meets another, so pacing would only delay reads.
+        boolean hasSparseLinks = context.view().hasDedicatedRelays();
+        context.messenger().setRoundTripNanos(hasSparseLinks ? 0 : 1000 * latencies.roundTripMicros());
         return latencies;
     }
 
