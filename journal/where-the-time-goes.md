@@ -148,6 +148,36 @@ A variant's phases differed by more than the variants do. Pacing saves only 7% o
 and is the cause the handoffs between the HTTP thread and the protocol loop? What bounds the labeling of a load once there are a hundred shards? One machine has neither the packet cost nor the wake-ups of small virtual machines.
 The smallest cluster with dedicated relays has about 120 servers, with 14 clients at the same rate for each server.
 
+Four clusters of 120 servers were resident together, each with 2 GiB of initial heap, and took 170,000 edges/s and 22,700 queries/s in five turns of varying order, each for 14 s of warm-up and 17 s on a new graph. Commit 0e8a849a ran three of them.
+The median machine lost 0.06 to 0.16 cores to its host, and the worst over 2. An echo took 2.8 / 19 ms. No request missed, and no answer was wrong.
+
+| Cluster | Write p50 | Write p99 | The same for the median client | Read p50 | Read p99 | Thousand frames/s | Servers' cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 40, 32, 37, 34, 32 | 206, 217, 127, 117, 85 | 152, 79, 109, 98, 84 | 18, 14, 17, 15, 14 | 128, 186, 73, 64, 41 | 570 | 81 |
+| Default | 44, 37, 35, 33, 34 | 174, 197, 92, 88, 97 | 137, 102, 90, 87, 94 | 20, 19, 17, 17, 17 | 122, 174, 48, 44, 53 | 640 | 108 |
+| No HTTP thread, no pacing | 40, 37, 39, 39, 36 | 157, 100, 154, 102, 99 | 153, 95, 110, 90, 96 | 17, 16, 17, 17, 15 | 69, 57, 116, 65, 50 | 650 | 82 |
+| 24 label servers | 37, 35, 33, 35, 32 | 113, 92, 147, 119, 73 | 111, 92, 73, 119, 71 | 17, 17, 16, 17, 16 | 60, 46, 111, 49, 41 | 270 | 62 |
+
+- **I was misled by the first two turns,** in which the tiers had half the p99 of both others. The runs with a high p99 are those in which one or two clients' own machines stalled, which their send delay of 9 to 21 ms shows.
+  The median client's p99 is free of that, and is 98, 94, 96 and 92 at the median of the turns. So the tiers gain nothing that five turns can resolve, against a target of 0.6, and [they were removed](two-tiers.md).
+- **With the order varied, the medians of 0.5.0 and of the default are equal for writes,** at 34 and 35 ms, so the earlier difference was most likely the hosts or the fixed order. The p99 is no worse, and no clear gain either.
+- **The handoffs are not the cause of anything.** Without the HTTP thread the write's median was 4 ms worse, for a quarter less CPU time.
+- **Reads were 2 ms slower than in 0.5.0, and pacing is the cause,** as in the previous run. So a cluster with dedicated relays no longer paces. `TrafficMeter 200 300000 40000 --delay-micros 500` shows that change alone:
+
+| 200 simulated servers | Thousand frames/s | Of the root's leader | Write | Fresh read |
+| --- | --- | --- | --- | --- |
+| Paced | 956 | 18 | 30.1 / 39.1 | 14.5 / 20.0 |
+| Not paced | 1,025 | 23 | 29.4 / 36.9 | 11.3 / 15.5 |
+| A burst, with `--delay-micros 1000`: paced | 1,227 | 17 | 80 / 98 | 28 / 42 |
+| Not paced | 1,374 | 20 | 71 / 91 | 23 / 34 |
+
+The same machines then loaded a billion edges in 112 s, with the [shared queue of reverse entries](long-loads.md).
+
+## The real graph, again
+
+**Question, written before the run.** Does the real graph load with reverse entries, and fit? On it, what are the p99 of a check with and without `nearestBan`, the burst, and the times of an audit and of a removal in the giant? Is every answer right through kills
+and a power loss at the full rate? The data of 181 shards needs 2 TB of disk and 1.2 TB of memory, so no smaller cluster holds it. The steps were rehearsed with four servers on one machine, and the load with 120 machines.
+
 ## What stands in the way
 
 1. **The machines' own tail.** An echo takes 15 to 40 ms at p99, and no server code is in it. Twice the limit, 14 ms, is below that.
