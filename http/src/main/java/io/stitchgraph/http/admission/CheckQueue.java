@@ -108,12 +108,18 @@ public final class CheckQueue {
         }
     }
 
-    public void recordSuccess(Ticket ticket, long nowNanos) {
+    /** searchNanos is the time for which a write has waited for its searches after its commit, and otherwise 0. */
+    public void recordSuccess(Ticket ticket, long searchNanos, boolean hasSearchTimeout, long nowNanos) {
         if (ticket.inFlightCount == 0) {
             return;
         }
         hasBacklog &= !waitingTickets.isEmpty() && !model.isStalled(waitingTickets.getLast().timeoutNanos, nowNanos);
-        model.addSuccess(nowNanos - ticket.startNanos, ticket.inFlightCount, nowNanos);
+        long commitNanos = nowNanos - ticket.startNanos - searchNanos;
+        model.addSuccess(
+                commitNanos,
+                hasSearchTimeout ? model.estimateSearchNanos(commitNanos) : searchNanos,
+                ticket.inFlightCount,
+                nowNanos);
         release(ticket);
         while (!waitingTickets.isEmpty() && canStart(waitingTickets.getLast(), nowNanos)) {
             start(waitingTickets.removeLast(), nowNanos);

@@ -20,6 +20,9 @@ final class LatencyModel {
     /** A timeout beside fast successes comes from an unavailable shard, so it counts as at most this many of them. */
     private static final int MAX_SUCCESS_MULTIPLE = 4;
 
+    /** A search that has timed out counts with this multiple of its write's queueing delay. */
+    private static final int SEARCH_DELAY_FACTOR = 4;
+
     private final int maxUnloadedCount;
     private double latencySumNanos;
     private double inFlightSum;
@@ -28,6 +31,9 @@ final class LatencyModel {
     private double successCount;
     private double peakSuccessCount;
     private double baseNanos;
+    // Like successSumNanos and baseNanos, without the time after a write's commit for which it waits for its searches.
+    private double commitSumNanos;
+    private double baseCommitNanos;
     private long sampleNanos;
     private long successNanos;
 
@@ -38,15 +44,27 @@ final class LatencyModel {
         successNanos = nowNanos;
     }
 
-    void addSuccess(long latencyNanos, int inFlightCount, long nowNanos) {
+    /** The latency of a call is commitNanos, plus searchNanos if it is a write that then waits for its searches. */
+    void addSuccess(long commitNanos, long searchNanos, int inFlightCount, long nowNanos) {
+        long latencyNanos = commitNanos + searchNanos;
         addSample((double) latencyNanos, inFlightCount, nowNanos);
         successSumNanos += latencyNanos;
+        commitSumNanos += commitNanos;
         successCount++;
         peakSuccessCount =
                 Math.max(successCount, peakSuccessCount * Math.exp((successNanos - nowNanos) / PEAK_DECAY_NANOS));
         successNanos = nowNanos;
-        double meanNanos = successSumNanos / successCount;
-        baseNanos = inFlightSum <= maxUnloadedCount * sampleCount ? meanNanos : Math.min(baseNanos, meanNanos);
+        baseNanos = updateBase(baseNanos, successSumNanos / successCount);
+        baseCommitNanos = updateBase(baseCommitNanos, commitSumNanos / successCount);
+    }
+
+    /**
+     * Returns the searchNanos to count for a search that has timed out. Its real latency is unknown, and its timeout would
+     * always fit. The estimate follows its write's queueing delay, so an overload causes refusals, and an unavailable shard does not.
+     */
+    long estimateSearchNanos(long commitNanos) {
+        double delayNanos = Math.max(0, commitNanos - baseCommitNanos);
+        return (long) (Math.max(0, baseNanos - baseCommitNanos) + SEARCH_DELAY_FACTOR * delayNanos);
     }
 
     void addTimeout(long timeoutNanos, int inFlightCount, long nowNanos) {
@@ -75,6 +93,10 @@ final class LatencyModel {
         return inFlightCount * latencySumNanos <= (baseNanos + maxShare * (remainingNanos - baseNanos)) * inFlightSum;
     }
 
+    private double updateBase(double oldBaseNanos, double meanNanos) {
+        return inFlightSum <= maxUnloadedCount * sampleCount ? meanNanos : Math.min(oldBaseNanos, meanNanos);
+    }
+
     private void addSample(double latencyNanos, int inFlightCount, long nowNanos) {
         double weight = Math.exp((sampleNanos - nowNanos) / DECAY_NANOS);
         sampleNanos = nowNanos;
@@ -82,6 +104,7 @@ final class LatencyModel {
         inFlightSum = inFlightSum * weight + inFlightCount;
         sampleCount = sampleCount * weight + 1;
         successSumNanos *= weight;
+        commitSumNanos *= weight;
         successCount *= weight;
     }
 }

@@ -15,6 +15,7 @@ import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.Route;
 import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ImportState;
 import java.util.concurrent.Executor;
@@ -320,7 +321,11 @@ public abstract class ApiCall {
             if (value != null) {
                 trace.startStep(RequestTrace.Step.SERIALIZE);
                 if (check != null) {
-                    check.queue.recordSuccess(check, trace.getStepStartNanos());
+                    check.queue.recordSuccess(
+                            check,
+                            trace.getServiceStepNanos(TimedStep.SEARCH),
+                            value instanceof CheckResult write && write.hasSearchTimeout(),
+                            trace.getStepStartNanos());
                 }
                 try {
                     handler.accept(value);

@@ -75,6 +75,10 @@ public final class RequestTrace {
         serviceStepNanos[step.ordinal()] += durationNanos;
     }
 
+    public long getServiceStepNanos(TimedStep step) {
+        return serviceStepNanos[step.ordinal()];
+    }
+
     /** Formats the ended steps and then the parts of SERVICE that occurred, as in "receiveMillis=0.1 parseMillis=0.0". */
     String formatSteps() {
         var text = new StringJoiner(" ");

@@ -59,6 +59,37 @@ class CheckQueueTest {
         assertThat(after.getInTimeShare()).isEqualTo(1);
     }
 
+    /** With all callers in flight, each write would commit in time, and each search would time out. */
+    @ParameterizedTest
+    @ValueSource(ints = {900, 1500, 3000})
+    void shedsWritesWhoseSearchesWouldTimeOut(int callerCount) {
+        simulation.searchNanos = commitNanos -> commitNanos;
+        Callers writes = startWrites(100, 0.1);
+        writes.isClosedLoop = true;
+        writes.startPhase(0);
+        for (int index = 0; index < callerCount; index++) {
+            writes.sendCall();
+            simulation.run(1);
+        }
+        simulation.run(1000);
+
+        Outcomes outcomes = runPhase(writes, 0, 3000);
+
+        assertThat(outcomes.searchTimeoutCount).isLessThan(outcomes.inTimeCount / 10);
+        assertThat(outcomes.getGoodputShare(3)).isGreaterThan(0.8);
+    }
+
+    @Test
+    void shedsNothingWhileSearchesWaitForUnavailableShard() {
+        Callers writes = startWrites(100, 0.5);
+        simulation.searchNanos = _ -> 1000 * MILLISECOND;
+
+        Outcomes outcomes = runPhase(writes, 0.5, 3000);
+        runPhase(writes, 0, 100);
+
+        assertThat(outcomes.searchTimeoutCount).isEqualTo(outcomes.sentCount);
+    }
+
     @Test
     void keepsGoodputIfFirstCallsAreSpike() {
         Outcomes spike = runPhase(simulation.addCallers(true, 100), 10, 10_000);

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Open-loop callers, a pair of {@link CheckQueue}s and a service in virtual time. The service has one processor, which
@@ -23,6 +24,9 @@ final class QueueSimulation {
         final long timeoutNanos;
         double load;
         int retryCount;
+        /** True if the end of each call starts another. */
+        boolean isClosedLoop;
+
         Outcomes outcomes = new Outcomes();
 
         private Callers(boolean isWrite, long timeoutMillis) {
@@ -54,6 +58,7 @@ final class QueueSimulation {
         long sentCount;
         long inTimeCount;
         long refusalCount;
+        long searchTimeoutCount;
 
         double getInTimeShare() {
             return (double) inTimeCount / sentCount;
@@ -71,6 +76,9 @@ final class QueueSimulation {
 
     /** The share of the calls that need an unavailable shard. */
     double unavailableShare;
+
+    /** The time of a call's search after its commit, from the call's latency up to then. It ends at 80% of the timeout. */
+    LongUnaryOperator searchNanos = _ -> 0;
 
     /** The work of receiving any call, as a share of that of answering one. */
     double receiveCost = 0.002;
@@ -130,7 +138,9 @@ final class QueueSimulation {
             protected void start(long startNanos) {
                 long latencyNanos = addWork(1 - receiveCost) + (callers.isWrite ? baseNanos : baseNanos / 3);
                 if (random.nextDouble() >= unavailableShare && nowNanos + latencyNanos <= deadlineNanos) {
-                    schedule(this::succeed, latencyNanos);
+                    long neededNanos = searchNanos.applyAsLong(latencyNanos);
+                    long waitNanos = Math.clamp((deadlineNanos - nowNanos) * 4 / 5 - latencyNanos, 0, neededNanos);
+                    schedule(() -> succeed(waitNanos, waitNanos < neededNanos), latencyNanos + waitNanos);
                 } else {
                     schedule(this::expire, deadlineNanos - nowNanos);
                 }
@@ -148,13 +158,19 @@ final class QueueSimulation {
                 retry();
             }
 
-            private void succeed() {
+            private void succeed(long waitNanos, boolean hasSearchTimeout) {
                 outcomes.inTimeCount += nowNanos - dueNanos <= callers.timeoutNanos ? 1 : 0;
-                queue.recordSuccess(this, nowNanos);
+                outcomes.searchTimeoutCount += hasSearchTimeout ? 1 : 0;
+                queue.recordSuccess(this, waitNanos, hasSearchTimeout, nowNanos);
+                if (callers.isClosedLoop) {
+                    callers.sendCall();
+                }
             }
 
             private void retry() {
-                if (retryCount > 0) {
+                if (callers.isClosedLoop) {
+                    schedule(callers::sendCall, 10 * MILLISECOND);
+                } else if (retryCount > 0) {
                     schedule(() -> submit(callers, outcomes, dueNanos, retryCount - 1), MILLISECOND / 5);
                 }
             }
