@@ -123,7 +123,8 @@ The same machines then ran three clusters of 200 in turn, each for 14 s of warm-
 - **This set contradicts the first: without tiers, the p99 was 0.58, 1.26 and 1.85 times that of 0.5.0,** and the medians were worse in every turn. So "no worse on the same 200" is not established. The hosts withheld more time in those turns, and
   the runs cannot tell whether that was chance or the effect of our higher CPU use on shared hosts. The order was the same in each turn, so an effect of the preceding run is not excluded either.
 - **The tiers gained nothing reliable.** The root's leader sent 11,000 packets and 32 MB a second, its commit took 12 / 41 ms, and its leadership moved several times in a run. Slow label servers stayed in the tier. They now go through the relays, which is unmeasured ([two-tiers.md](two-tiers.md)).
-- Both bursts starved the listings: 75 of 1,173 missed without tiers, and most with them.
+- Listings missed in both bursts: 75 of 1,173 without tiers, and 231 of 431 with them. I first took that for starvation in the servers. But 73 and 229 requests of those runs were never sent. The load generator gave its read pool to the queries first,
+  and in a closed loop a query is always due. Listings now come first. The servers need no change: listings have their own limit on work in flight, and a scan starts by half of its timeout. The bursts have not been repeated.
 - With tiers, kills of the root's leader and of two label servers caused no miss, and the slowest write took 603 ms.
 
 ## Polling and pacing

@@ -77,10 +77,11 @@ final class StageRun {
         reads = new Reads(worker.oracle, checker);
         recorder = new StageRecorder(stage, timeoutNanos);
         Arrivals listingArrivals = new Arrivals.Poisson(stage.phases(), _ -> stage.listingRate());
+        // An earlier source has priority on its pool. In a closed loop a query is always due, so listings come first.
         sources = List.of(
+                new Source(Measure.LISTING, listingArrivals, worker.readPool, this::sendListing),
                 new Source(Measure.READ, createQueryArrivals(), worker.readPool, this::sendQuery),
-                new Source(Measure.WRITE_CHECK, createWriteArrivals(), worker.writePool, this::sendWrite),
-                new Source(Measure.LISTING, listingArrivals, worker.readPool, this::sendListing));
+                new Source(Measure.WRITE_CHECK, createWriteArrivals(), worker.writePool, this::sendWrite));
         List<Phase> steps = stage.getMeasuredPhases();
         if (worker.index == 0 && worker.settings.graph().giantCount() > 1 && !steps.isEmpty()) {
             enqueue(

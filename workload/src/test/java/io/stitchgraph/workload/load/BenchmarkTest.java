@@ -395,6 +395,16 @@ class BenchmarkTest {
         return report.steps().getLast().getLatency(Measure.WRITE_CHECK).count();
     }
 
+    @Test
+    void sendsListingsWhileQueriesOfClosedLoopFillTheReadPool() throws Exception {
+        var load = new Load(List.of(), 8, Duration.ZERO, Duration.ofSeconds(3), null, 1000, 1, 20, false, true, null);
+
+        StepReport step = runBenchmark(Slice.WHOLE, 0, load).steps().getFirst();
+
+        assertThat(step.getLatency(Measure.LISTING).count()).isGreaterThan(20);
+        assertThat(step.getLatency(Measure.LISTING).p50Millis()).isLessThan(500);
+    }
+
     private Load createLoad(List<Double> rates, long stepMillis, boolean listsGiant) {
         return new Load(
                 rates, 8, Duration.ZERO, Duration.ofMillis(stepMillis), null, 0, 2, 100, listsGiant, true, search);
