@@ -178,7 +178,8 @@ class ShardLeaderTest {
     }
 
     @Test
-    void keepsOneStageEntryInFlightAndRefusesEdgesBeyondItsQueue() {
+    void keepsOneStageEntryInFlightBesideChecksAndRefusesEdgesBeyondItsQueue() {
+        server.context.view().setHasChecks(true);
         var append = new StageRequest.AppendEdges(1, 0, Bytes.wrap(new byte[128 << 10]));
         int queuedCount = (int) (server.context.getMaxQueueBytes() / 4 / (128 << 10));
         for (int callId = 0; callId < queuedCount + 2; callId++) {
@@ -191,6 +192,22 @@ class ShardLeaderTest {
         assertThat(raft.entries)
                 .extracting(bytes -> ShardEntry.decodeBytes(1, TERM, bytes).isStage())
                 .containsExactly(true, false);
+    }
+
+    @Test
+    void pipelinesOneFullStageEntryWithoutChecks() {
+        int recordBytes = 128 << 10;
+        int entryRecordCount = Math.ceilDiv(server.context.getStageEntryBytes(), recordBytes);
+        var append = new StageRequest.AppendEdges(1, 0, Bytes.wrap(new byte[recordBytes]));
+        for (int callId = 0; callId < 1 + 3 * entryRecordCount; callId++) {
+            var caller = new Caller(server.context.messenger(), GATEWAY_ID, callId);
+            server.runTask(() -> leader.getStages().handleCall(caller, append));
+        }
+
+        assertThat(raft.entries)
+                .extracting(bytes ->
+                        ShardEntry.decodeBytes(1, TERM, bytes).stageRecords().size())
+                .containsExactly(1, entryRecordCount);
     }
 
     @Test
