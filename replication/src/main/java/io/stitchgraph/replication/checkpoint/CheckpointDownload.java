@@ -68,6 +68,7 @@ final class CheckpointDownload {
     private int receivedChunkCount;
     private long retryNanos = MIN_RETRY_NANOS;
     private long lastSendNanos;
+    private long renewalNanos;
     private long progressNanos;
     private boolean isAborted;
 
@@ -85,6 +86,7 @@ final class CheckpointDownload {
         this.sourceId = sourceId;
         this.manifest = manifest;
         lastSendNanos = context.getNanoTime();
+        renewalNanos = lastSendNanos;
         nextPermit = checkpoints.chunkLimiter.createPermit(context::scheduleStep);
         Checkpoint remote = manifest.checkpoint();
         String name = checkpoints.reserveName(context.log.getGroupId(), remote.getIndex());
@@ -157,12 +159,13 @@ final class CheckpointDownload {
         }
     }
 
-    /** Keeps the source's lease while the download waits for a permit. */
+    /** Keeps the source's lease while the download waits for a permit or for a slow link. */
     void renewLease() {
-        if (requestTimes.isEmpty()
-                && pendingWriteCount == 0
-                && context.getNanoTime() - lastSendNanos > LEASE_RENEWAL_NANOS) {
-            lastSendNanos = context.getNanoTime();
+        long now = context.getNanoTime();
+        if (pendingWriteCount == 0
+                && now - lastSendNanos > LEASE_RENEWAL_NANOS
+                && now - renewalNanos > LEASE_RENEWAL_NANOS) {
+            renewalNanos = now;
             context.sendMessage(
                     sourceId, new ManifestRequest(manifest.transferId(), CheckpointSender.RENEWAL_MIN_INDEX, ""));
         }

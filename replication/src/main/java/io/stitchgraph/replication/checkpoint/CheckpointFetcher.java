@@ -43,6 +43,12 @@ public final class CheckpointFetcher {
     /** The last checkpoint of each peer that turned out to be damaged. */
     private final Map<Integer, String> rejectedNames = new TreeMap<>();
 
+    /** The last transfer that was aborted because its source's heartbeats had stopped. */
+    private long silentTransferId;
+
+    /** Whether a chunk of that transfer has arrived since, which shows that chunks can delay heartbeats on this link. */
+    private boolean isLinkSlow;
+
     private boolean isArchiveDeleted;
     private int sourceId = NO_SOURCE;
     private int failedSourceId = NO_SOURCE;
@@ -91,6 +97,7 @@ public final class CheckpointFetcher {
     }
 
     public void handleChunk(Chunk chunk) {
+        isLinkSlow |= chunk.transferId() == silentTransferId;
         if (download != null) {
             download.handleChunk(chunk);
         }
@@ -105,6 +112,7 @@ public final class CheckpointFetcher {
         if (!isNeeded || driver.isRestoring() || context.isStopped()) {
             abortTransfer();
             replacePartialDirectory("");
+            isLinkSlow = false;
             return;
         }
         if (download != null && download.isComplete() && isArchiveDeleted) {
@@ -113,9 +121,11 @@ public final class CheckpointFetcher {
         }
         long now = context.getNanoTime();
         long stallNanos = download != null ? download.getStallNanos() : now - startNanos;
-        if (isFetching()
-                && (!context.peers.isReachable(sourceId)
-                        || context.monitor.confirmTimeout(sourceId, now - stallNanos + SOURCE_TIMEOUT_NANOS))) {
+        if (isFetching() && isSourceSilent()) {
+            silentTransferId = transferId;
+            failedSourceId = sourceId;
+            abortTransfer();
+        } else if (isFetching() && context.monitor.confirmTimeout(sourceId, now - stallNanos + SOURCE_TIMEOUT_NANOS)) {
             failedSourceId = sourceId;
             abortTransfer();
         }
@@ -136,6 +146,11 @@ public final class CheckpointFetcher {
             context.sendMessage(
                     sourceId, new ManifestRequest(transferId, minIndex, rejectedNames.getOrDefault(sourceId, "")));
         }
+    }
+
+    /** On a slow link only a closed connection counts, and otherwise the timeout of the responses ends the transfer. */
+    private boolean isSourceSilent() {
+        return !context.peers.isReachable(sourceId) && !(isLinkSlow && context.peers.isConnected(sourceId));
     }
 
     private void deleteOldCheckpoint(CheckpointDownload running) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class CheckpointTest {
@@ -170,17 +170,35 @@ class CheckpointTest {
     }
 
     /** One chunk occupies the link for longer than the contact timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {125_000, 60_000, 30_000})
+    void finishesDownloadThatDelaysHeartbeatsOfItsSource(int bytesPerSecond) {
+        cluster.sharedFileBytes = 2 << 20;
+        List.of(0, 1, 2).forEach(id -> cluster.getServer(id).crash());
+        missCheckpoint();
+        cluster.simulation.getNetwork().limitInboundBandwidth(2, bytesPerSecond);
+
+        cluster.startServer(2);
+        cluster.runForMillis(300_000);
+
+        assertThat(cluster.getMachine(2, 0).peerRestoreCount).isOne();
+    }
+
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "a download leaves a source that is silent for 1.6 s")
-    void finishesDownloadThatDelaysHeartbeatsOfItsSource() {
+    void changesSourceThatLosesPowerDuringDownloadOverSlowLink() {
         cluster.sharedFileBytes = 2 << 20;
         List.of(0, 1, 2).forEach(id -> cluster.getServer(id).crash());
         missCheckpoint();
         cluster.simulation.getNetwork().limitInboundBandwidth(2, 125_000);
-
         cluster.startServer(2);
+        cluster.runForMillis(30_000);
+        assertThat(cluster.getMachine(2, 0).peerRestoreCount).isZero();
+
+        for (int sourceId : List.of(0, 1)) {
+            cluster.getServer(sourceId).losePower();
+            cluster.runForMillis(20_000);
+            cluster.startServer(sourceId);
+        }
         cluster.runForMillis(300_000);
 
         assertThat(cluster.getMachine(2, 0).peerRestoreCount).isOne();
