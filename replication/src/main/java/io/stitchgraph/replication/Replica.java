@@ -118,6 +118,9 @@ public interface Replica {
     @Nullable
     List<Integer> findAwaitedVoters();
 
+    /** Returns true if this replica is empty and not founding, and neither it nor a reachable peer knows of an election. */
+    boolean isAwaitingBootstrap();
+
     /** Returns true if the leader lacks an entry that is committed here. This replica then accepts no entries. */
     boolean hasDiverged();
 

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.cluster;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,13 @@ public final class WaitAnnouncer {
         this.findReason = findReason;
         task = new CoalescingTask(context, this::announceReason);
         task.runAligned(PERIOD_NANOS);
+    }
+
+    /** Returns the reason of a group whose running replicas are empty. silentIds are its voters that have not reported. */
+    public static String describeEmptyGroup(String groupName, List<Integer> silentIds) {
+        return groupName + " waits because its running replicas are empty. "
+                + (silentIds.isEmpty() ? "" : "Start servers " + silentIds + ". ")
+                + "If the cluster is new, run 'stitchgraph cluster bootstrap'. Otherwise put the servers' disks back, or restore a backup into a new cluster";
     }
 
     public void close() {

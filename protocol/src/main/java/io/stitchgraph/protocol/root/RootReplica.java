@@ -522,6 +522,9 @@ public final class RootReplica implements StateMachine {
         if (awaitedIds == null) {
             return null;
         }
+        if (replica.isAwaitingBootstrap()) {
+            return WaitAnnouncer.describeEmptyGroup("the root group", awaitedIds);
+        }
         if (awaitedIds.isEmpty()) {
             return "the root group waits because all of its replicas run, but several of their disks are empty or older"
                     + " copies than the servers last used. Put the newest disks back, or run force-verify and accept the loss";

@@ -291,6 +291,11 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
+    public boolean isAwaitingBootstrap() {
+        return verifier.isAwaitingBootstrap();
+    }
+
+    @Override
     public boolean hasDiverged() {
         return receiver.hasDiverged();
     }

@@ -278,17 +278,28 @@ public final class DiskVerifier {
 
     /** Makes the empty replica of a founding member count as intact. Returns false if the group is known to have existed. */
     public boolean bootstrapReplica() {
-        if (log.getDiskState() != DiskState.LOST
-                || log.getTerm() != 0
-                || !log.getDeletedPosition().equals(LogPosition.NONE)
-                || log.getGenerations().getGeneration(context.serverId) != 0
-                || !log.getMembership().isMember(context.serverId)) {
+        if (!canBootstrap()) {
             return false;
         }
         isFounding = true;
         log.setDiskState(DiskState.UNVERIFIED);
         context.scheduleStep();
         return true;
+    }
+
+    /** See {@link Replica#isAwaitingBootstrap}. */
+    public boolean isAwaitingBootstrap() {
+        return canBootstrap()
+                && context.peers.getContacts().values().stream()
+                        .allMatch(contact -> contact.report().term() == 0);
+    }
+
+    private boolean canBootstrap() {
+        return log.getDiskState() == DiskState.LOST
+                && log.getTerm() == 0
+                && log.getDeletedPosition().equals(LogPosition.NONE)
+                && log.getGenerations().getGeneration(context.serverId) == 0
+                && log.getMembership().isMember(context.serverId);
     }
 
     public void forceVerification() {

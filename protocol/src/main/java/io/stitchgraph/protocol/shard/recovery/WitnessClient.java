@@ -167,6 +167,9 @@ public final class WitnessClient {
                             + " Start the missing servers with their data directories. Force verification only if they are lost for good")
                     .formatted(shardId, isFencedLeader() ? "a newer disk" : "servers " + refusal.silentHostIds());
         }
+        if (awaitedIds != null && replica.isAwaitingBootstrap()) {
+            return WaitAnnouncer.describeEmptyGroup("shard " + shardId, awaitedIds);
+        }
         if (awaitedIds != null && awaitedIds.isEmpty()) {
             return ("shard %d waits because several of its disks are empty or older copies than the servers last used. It"
                             + " resumes by itself if the root group finds its log complete")
