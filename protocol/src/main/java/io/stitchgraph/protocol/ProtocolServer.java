@@ -259,6 +259,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         gatewayLoops.collectCounts();
         Map<String, Long> gauges = gateway.getGauges();
         gauges.merge("in_flight_edges", gatewayLoops.sumWriteCostInFlight(), Long::sum);
+        gauges.put("min_cluster_version", (long) upgrade.getRange().min());
         return new StatusReporter(context, replicas, rootLink, monitor, router).getStatus(gauges);
     }
 
@@ -270,6 +271,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     @Override
     public void finalizeUpgrade(long timeoutMillis, Callback<Integer> callback) {
         upgrade.finalizeUpgrade(timeoutMillis, callback);
+    }
+
+    /** Shows reason in the status and in errors. It does not stop the server, because the peer may be the wrong one. */
+    public void handleNewerPeer(String reason) {
+        context.view().setVersionRefusal(reason);
     }
 
     /** Returns the cluster versions at which this server can run. A peer's must overlap them. */

@@ -127,6 +127,9 @@ record StatusReporter(
         String waitReason = status.waitReason() == null
                 ? protocolReason
                 : status.waitReason() + (suspensionReason == null ? "" : "; " + suspensionReason);
+        if (waitReason != null && context.view().getVersionRefusal() != null) {
+            waitReason = "refused: " + context.view().getVersionRefusal();
+        }
         if (monitor.getSuspensionReason() != null) {
             waitReason = "stopped until there is room: " + monitor.getSuspensionReason();
         }

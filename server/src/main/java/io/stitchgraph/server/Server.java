@@ -9,6 +9,7 @@ import io.stitchgraph.http.endpoint.ClusterIdentity;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.api.UnsupportedClusterVersionException;
 import io.stitchgraph.server.network.Endpoints;
 import io.stitchgraph.server.network.PeerAdmission;
 import io.stitchgraph.server.network.TcpNetwork;
@@ -148,6 +149,7 @@ public final class Server {
             Platform platform, TcpNetwork network, boolean isFounding, CompletableFuture<ProtocolServer> result) {
         ProtocolServer protocol = ProtocolServer.start(platform, config.settings(), serverId, isFounding);
         network.setClusterVersions(protocol::getClusterVersions);
+        network.setNewerPeerListener(protocol::handleNewerPeer);
         protocol.setWarmingUp(true);
         protocol.setAccessDigest(
                 () -> AccessSettings.create(access, config.placeholderIds()).computeDigest());
@@ -228,7 +230,9 @@ public final class Server {
     /** State in memory may be inconsistent after a failure, and a failed sync cannot be retried safely. */
     private static void haltProcess(Throwable failure) {
         try {
-            if (failure instanceof IOException || failure instanceof UncheckedIOException) {
+            if (failure instanceof IOException
+                    || failure instanceof UncheckedIOException
+                    || failure instanceof UnsupportedClusterVersionException) {
                 LOGGER.error("stopping: {}", failure.getMessage());
             } else {
                 LOGGER.error("stopping: {}", failure.toString(), failure);

@@ -23,6 +23,8 @@ class FinalizationTest {
         script.recoverAndAudit();
 
         assertThat(script.client.retryCall(this::sendFinalization)).isEqualTo(ClusterVersionRange.SUPPORTED.max());
+        assertThat(script.cluster.getStatuses().getFirst().gauges())
+                .containsEntry("min_cluster_version", (long) ClusterVersionRange.SUPPORTED.max());
     }
 
     @Test

@@ -130,6 +130,18 @@ final class ClusterHealth {
                 .toList();
     }
 
+    /** Counts the servers whose data directories already require a higher cluster version than any server knows. */
+    long countPartlyFinalizedServers() {
+        int clusterVersion = statuses.values().stream()
+                .mapToInt(ClusterStatus::getClusterVersion)
+                .max()
+                .orElse(0);
+        return statuses.values().stream()
+                .filter(status ->
+                        status.getClusterVersion() > 0 && status.getGauge("min_cluster_version") > clusterVersion)
+                .count();
+    }
+
     /** Returns the distinct releases of the servers that answered, sorted. */
     List<String> getReleases() {
         return statuses.values().stream()

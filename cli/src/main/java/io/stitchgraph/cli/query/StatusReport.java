@@ -44,6 +44,14 @@ final class StatusReport {
                     "  tokenHashes or placeholderIds are not equal on all servers. The exceptions are: "
                             + formatIds(health.getDifferingServerIds())));
         }
+        long finalizedCount = health.countPartlyFinalizedServers();
+        if (finalizedCount > 0) {
+            lines.addAll(List.of(
+                    "",
+                    "Upgrade",
+                    "  The upgrade is partly finalized, on " + formatCount(finalizedCount, "server")
+                            + ", and can no longer be rolled back. Run 'stitchgraph cluster finalize-upgrade' again."));
+        }
         view.findRestore()
                 .ifPresent(restore ->
                         lines.addAll(List.of("", "Restore", "  " + TerminalText.escapeText(restore.description()))));

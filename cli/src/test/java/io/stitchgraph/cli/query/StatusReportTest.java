@@ -20,6 +20,13 @@ class StatusReportTest {
 
     /** Server K leads shard K, and server 0 leads the root. Shard 7 moves a replica. */
     private static ClusterStatus createStatus(int serverId, String waitReason) {
+        return createStatus(
+                serverId,
+                waitReason,
+                String.valueOf(waitReason).matches("\\w+_\\w+") ? "{\"gauges\":{\"" + waitReason + "\":1}}" : "{}");
+    }
+
+    private static ClusterStatus createStatus(int serverId, String waitReason, String json) {
         List<ClusterStatus.Server> servers = IntStream.range(0, SERVER_COUNT)
                 .mapToObj(id -> new ClusterStatus.Server(id, "peer", "http://host-" + id, "machine", "zone"))
                 .toList();
@@ -38,7 +45,7 @@ class StatusReportTest {
                         new LocalReplica(serverId, true, 1, 42, null),
                         new LocalReplica(ClusterStatus.ROOT_GROUP_ID, serverId == 0, 1, 42, waitReason)),
                 new ClusterStatus.Graph(2_000, 12, List.of(new ClusterStatus.LargeComponent("c1", 500, 3))),
-                String.valueOf(waitReason).matches("\\w+_\\w+") ? "{\"gauges\":{\"" + waitReason + "\":1}}" : "{}",
+                json,
                 "0.4.0",
                 0,
                 Map.of(1, "cut off".equals(waitReason) ? ServerState.DOWN : ServerState.UP),
@@ -109,6 +116,20 @@ class StatusReportTest {
     void namesReadyServerWithFault(String gauge, String expectedState) {
         assertThat(formatReport(createHealth(SERVER_COUNT, gauge), false))
                 .contains("Health DEGRADED", "1 http://host-1 zone " + expectedState + " 2 1 42");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 6, 6, false", "6, 6, 7, true", "7, 6, 7, false", "6, 0, 7, false"})
+    void showsPartlyFinalizedUpgrade(int firstVersion, int secondVersion, int secondMinVersion, boolean isExpected) {
+        String json = "{\"clusterVersion\":%d,\"gauges\":{\"min_cluster_version\":%d}}";
+        Map<Integer, ClusterStatus> statuses = Map.of(
+                0, createStatus(0, null, json.formatted(firstVersion, firstVersion)),
+                1, createStatus(1, null, json.formatted(secondVersion, secondMinVersion)));
+
+        List<String> lines = formatReport(new ClusterHealth(statuses.get(0), statuses), false);
+
+        assertThat(lines.stream().anyMatch(line -> line.contains("partly finalized, on 1 server,")))
+                .isEqualTo(isExpected);
     }
 
     @Test

@@ -11,6 +11,15 @@ public record ClusterVersionRange(int min, int max) {
     /** The range of this release. Release 0.6.0 has introduced cluster version 6. */
     public static final ClusterVersionRange SUPPORTED = new ClusterVersionRange(6, 6);
 
+    /** Throws {@link UnsupportedClusterVersionException} if clusterVersion is above the range of this release. */
+    public static void requireSupport(int clusterVersion) {
+        if (clusterVersion > SUPPORTED.max) {
+            throw new UnsupportedClusterVersionException(
+                    "the cluster has cluster version %d, and this release supports %s: start the newer release"
+                            .formatted(clusterVersion, SUPPORTED));
+        }
+    }
+
     public static ClusterVersionRange decode(ByteReader reader) {
         return new ClusterVersionRange(reader.readVarint32(), reader.readVarint32());
     }

@@ -72,6 +72,7 @@ public final class ClusterView implements Cloneable {
     private RecoveryEpochs recoveryEpochs = RecoveryEpochs.INITIAL;
     private @Nullable String divergence;
     private @Nullable String migrationWait;
+    private @Nullable String versionRefusal;
     private int clusterVersion;
     private long upgradeVersion = UNKNOWN_VERSION;
     private IntConsumer clusterVersionListener = _ -> {};
@@ -274,6 +275,15 @@ public final class ClusterView implements Cloneable {
 
     public void setMigrationWait(@Nullable String reason) {
         migrationWait = reason;
+    }
+
+    /** Returns why a peer with a newer release has refused this server, or null. It is void once the root has been heard. */
+    public @Nullable String getVersionRefusal() {
+        return clusterVersion == 0 ? versionRefusal : null;
+    }
+
+    public void setVersionRefusal(String reason) {
+        versionRefusal = reason;
     }
 
     /** Returns the highest cluster version that this process has heard of, or 0. Code may write the formats of any version up to it. */

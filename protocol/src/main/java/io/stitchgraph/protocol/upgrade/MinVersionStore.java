@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.upgrade;
 
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
+import io.stitchgraph.protocol.api.UnsupportedClusterVersionException;
 
 /**
  * The lowest cluster version at which a data directory may be used, because it may hold formats of that version. Like the stamp, it is the
@@ -14,7 +15,7 @@ public record MinVersionStore(Directory dataDirectory) {
      * Returns the cluster versions at which a release with the range supported can run on this directory. A directory that has
      * none yet gets the release's lowest.
      *
-     * @throws IllegalStateException if the release cannot use the directory; nothing has been changed then
+     * @throws UnsupportedClusterVersionException if the release cannot use the directory; nothing has been changed then
      */
     public ClusterVersionRange openRange(ClusterVersionRange supported) {
         int minVersion = dataDirectory.listNames().stream()
@@ -27,12 +28,12 @@ public record MinVersionStore(Directory dataDirectory) {
             return supported;
         }
         if (minVersion > supported.max()) {
-            throw new IllegalStateException(
+            throw new UnsupportedClusterVersionException(
                     "the data directory has cluster version %d, and this release supports %s: an upgrade has been finalized, so start the newer release"
                             .formatted(minVersion, supported));
         }
         if (minVersion < supported.min()) {
-            throw new IllegalStateException(
+            throw new UnsupportedClusterVersionException(
                     "the data directory has cluster version %d, and this release supports %s: upgrade to the previous release first, and run 'stitchgraph cluster finalize-upgrade'"
                             .formatted(minVersion, supported));
         }

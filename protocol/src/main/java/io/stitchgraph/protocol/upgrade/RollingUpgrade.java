@@ -64,11 +64,7 @@ public final class RollingUpgrade {
 
     /** A server that was added or emptied has missed the finalization. */
     private void handleClusterVersion(int clusterVersion) {
-        if (clusterVersion > range.max()) {
-            throw new IllegalStateException(
-                    "the cluster has cluster version %d, and this release supports %s: start the newer release"
-                            .formatted(clusterVersion, range));
-        }
+        ClusterVersionRange.requireSupport(clusterVersion);
         raiseMinVersion(clusterVersion, () -> {});
     }
 

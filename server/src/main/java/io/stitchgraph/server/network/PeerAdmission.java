@@ -45,6 +45,7 @@ public final class PeerAdmission {
     private final Listener listener;
     private Membership membership = NO_MEMBERSHIP;
     private Supplier<ClusterVersionRange> clusterVersions = () -> ClusterVersionRange.SUPPORTED;
+    private Consumer<String> newerPeerListener = _ -> {};
     private boolean isRemoved;
 
     /** @param settings the values that must be equal on all servers, by name, in the same order on all */
@@ -57,6 +58,10 @@ public final class PeerAdmission {
 
     void setClusterVersions(Supplier<ClusterVersionRange> clusterVersions) {
         this.clusterVersions = clusterVersions;
+    }
+
+    void setNewerPeerListener(Consumer<String> listener) {
+        newerPeerListener = listener;
     }
 
     String getClusterId() {
@@ -115,8 +120,13 @@ public final class PeerAdmission {
             return "this server was removed from the cluster";
         }
         if (!handshake.clusterVersions().overlaps(clusterVersions.get())) {
-            return "server %d supports cluster version %s, and this server %s; upgrade the one with the lower version"
-                    .formatted(peerId, handshake.clusterVersions(), clusterVersions.get());
+            String reason =
+                    "server %d supports cluster version %s, and this server %s; upgrade the one with the lower version"
+                            .formatted(peerId, handshake.clusterVersions(), clusterVersions.get());
+            if (handshake.clusterVersions().min() > clusterVersions.get().max()) {
+                newerPeerListener.accept(reason);
+            }
+            return reason;
         }
         if (!admitsPeer(peerId, handshake.placementEpoch())) {
             return "server %d is not in the placement of epoch %d".formatted(peerId, membership.epoch());

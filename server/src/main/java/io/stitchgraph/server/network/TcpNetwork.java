@@ -108,6 +108,11 @@ public final class TcpNetwork implements Network {
         }
     }
 
+    /** listener gets the reason for each refused handshake of a peer that supports only higher cluster versions. */
+    public void setNewerPeerListener(Consumer<String> listener) {
+        admission.setNewerPeerListener(listener);
+    }
+
     /** Refuses each later handshake whose range does not overlap the one that clusterVersions then supplies. */
     public void setClusterVersions(Supplier<ClusterVersionRange> clusterVersions) {
         admission.setClusterVersions(clusterVersions);

@@ -62,6 +62,20 @@ class PeerAdmissionTest implements PeerAdmission.Listener {
     }
 
     @Test
+    void reportsNewerPeerOnlyOnTheOlderServer() throws Exception {
+        TestEndpoint newer = startEndpoint(0, "7", FOUNDING);
+        newer.network.setClusterVersions(() -> new ClusterVersionRange(107, 107));
+        newer.network.setNewerPeerListener(events::add);
+        TestEndpoint older = startEndpoint(1, "7", FOUNDING);
+        older.network.setNewerPeerListener(events::add);
+
+        assertRefused(older, newer);
+
+        assertThat(events.take()).startsWith("server 0 supports cluster version 107");
+        assertThat(events).noneMatch(reason -> reason.startsWith("server 1"));
+    }
+
+    @Test
     void closesOpenConnectionOfRemovedServerAndTellsIt() throws Exception {
         TestEndpoint member = startEndpoint(0, "7", FOUNDING);
         TestEndpoint removed = startEndpoint(1, "7", FOUNDING);

@@ -178,7 +178,8 @@ public final class Dispatcher implements GroupCaller {
     }
 
     public String describeUnavailable(int groupId) {
-        String reason = context.view().findSuspensionReason(groupId, context.getNanoTime());
+        String refusal = context.view().getVersionRefusal();
+        String reason = refusal != null ? refusal : context.view().findSuspensionReason(groupId, context.getNanoTime());
         return reason != null ? reason : describeGroup(groupId) + " has no reachable majority";
     }
 

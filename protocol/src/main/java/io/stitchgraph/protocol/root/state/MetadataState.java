@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.ImportStep;
 import io.stitchgraph.protocol.block.BlockList;
@@ -195,6 +196,7 @@ final class MetadataState {
                 importStepCount += step instanceof ImportStep.RecordRestore ? 0 : 1;
             case RootCommand.SkipVersions(VersionGap gap) -> applyGap(gap);
             case RootCommand.RaiseClusterVersion raise -> {
+                ClusterVersionRange.requireSupport(raise.clusterVersion());
                 LabelCounts counts = recentCounts.getLast();
                 if (clusterVersion == 0 && Arrays.stream(counts.sequences()).anyMatch(sequence -> sequence > 0)) {
                     upgradeVersion = counts.version();
