@@ -8,6 +8,7 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.endpoint.ClusterIdentity;
+import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
@@ -146,7 +147,8 @@ final class TemporaryCluster implements AutoCloseable {
     void splitComponent() {
         int step = removalCount++;
         List<Edge> edges = IntStream.range(0, PATH_EDGE_COUNT)
-                .mapToObj(index -> new Edge(createPathKey(step, index), createPathKey(step, index + 1), new byte[0]))
+                .mapToObj(index -> new Edge(
+                        createPathKey(step, index), createPathKey(step, index + 1), GraphRequests.DEFAULT_TYPE))
                 .toList();
         Edge middle = edges.get(PATH_EDGE_COUNT / 2);
         var request = new RemovalRequest(
