@@ -57,7 +57,16 @@ Frames are thousands a second; those of one server count both directions. Times 
 Its leadership also moved several times in 20 s, probably because its load made it look slow.
 
 So the label servers now use the relays like all others, and the pacing of the relays' versions is gone. Commit 3f692d51 is the last with the direct design. In the simulation the root's leader is back at the frames of a wide cluster,
-and sends 25 instead of 46 MB/s, for two more hops. This layout has not run on real machines.
+and sends 25 instead of 46 MB/s, for two more hops.
+
+That layout then took [five turns on 120 machines](where-the-time-goes.md#tiers-behind-the-relays-and-handoffs-between-threads), with 24 label servers. Its write p99 was 113 ms at the median of the turns, against 97 without tiers and 127 in 0.5.0.
+The median client's was 92, 94 and 98. It sent 0.42 times the frames and used 0.57 times the CPU time, and the machines' echoes became a quarter faster. **But the checks did not,** because each label server had more packets than a server
+of the wide cluster, and the path still had six round trips over machines whose hosts stall them. The socket model's 0.46 had assumed a path without relays and without followers on the other machines.
+
+## Why they were removed
+
+The target was 0.6 times the p99, and no gain could be shown in either layout. The price was three more copies of the labels, a second kind of replica in loads, removals and retentions, and no benefit for checks with `nearestBan`, which is the
+recommended rule. A cluster that wants to save CPU time could want them, but the list below was too long to release them behind a switch.
 
 ## Decisions
 
@@ -74,9 +83,9 @@ So a write with `nearestBan` gains nothing from the tiers.
 The simulation passed 1,199 of 1,200 seeds, of which about 40% had tiers. Seed 791 has none: it destroys a root voter and cuts the power while six servers still have a root of three, which the fault injector takes for five.
 The history checker passed one run of eight kinds of fault on seven processes with three label servers. That machine was overloaded, so the run says nothing about times. Both were before the return to the relays, after which 150 seeds passed.
 
-## What is left
+## What was left
 
-1. **Measure the present design on 200 machines,** and remove the tiers if it gains nothing either. `cluster set-tiers` switches one loaded cluster between both layouts. The targets are 0.6 times the p99 of 0.5.0, and 1.1 times during an audit, an export or a listing of the giant.
+1. **The last layout ran on 120 machines, not on 200,** and not beside bulk work. The targets were 0.6 times the p99 of 0.5.0, and 1.1 times during an audit, an export or a listing of the giant.
 2. **Measure the memory on the real graph.** With 45 label servers it is calculated as 7.3 GB of labels on each, replicas included. With 36 it is 9 GB, where a server of 16 GiB may delete a mirror.
    The time to build mirrors of that size, and what that costs the checks, are unmeasured too.
 3. **Turn it on by default** if step 1 gains: `InitCommand.chooseLabelServerCount` returns 0 without `--expected-nodes`. The count does not grow with the graph by itself.
