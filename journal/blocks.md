@@ -28,8 +28,17 @@ keys, and the load's version gets a rule that hides their edges. An ordinary rem
 labeling, it would also hide an acknowledged write. Copying the other edges into a second stage would double the load's disk space. Holding the removal until every upload
 has ended was rejected: an abandoned upload would delay a block for 10 minutes.
 
-**Merging an export** must not block a node that exists, and a hash does not name its node. The importer hashes every key of the cluster. A node that is
-created between that scan and the block keeps the edges that it has by then.
+**Merging an export** must not block a node that exists, and a hash does not name its node. The importer hashes every key of the cluster. At first a node that was
+created between that scan and the block was blocked and kept its edges, and an open restore skipped the scan.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| Block, scan again, and remove or unblock the node | It loses acknowledged edges, or skips some in between. |
+| Block only if the version is still that of the scan | It never succeeds under traffic. |
+| The root hashes its whole window | Up to 2 million keys, during which no version commits |
+| **The root hashes the window's current generation** | Chosen. It refuses if that began after the scan's version, and starts a new one above 262,144 entries. The importer then reads only the newer keys and tries again. |
+
+A load or a removal starts a generation too, so their nodes, which the root never sees, need no rule of their own.
 
 **Evidence.** `BlockTest` cuts a server off during a block and during an unblock, and writes through it. Without the root's test it fails, because the
 write stores the blocked edge.

@@ -14,13 +14,24 @@
 A delayed write of a killed `replicate` could restore an edge that the next increment has removed. So each attempt has an `importId`, and the root expires every write that was resolved before the last step.
 A gap in the versions is needed only when the cluster becomes read-only or writable. Each attempt derives the same request ids for its removals, so an earlier attempt's removal cannot run after a later one's edges.
 
+Removals, loads, restores and changes of the blocks send no report, so that expiry missed them. Their gateway checked the state, and a `begin` could overtake the call: a delayed removal
+then ran on a standby. The root's leader now checks the `importId` again when it queues the command, holds such calls while a step is in flight, and counts queued starts as writers.
+
 ## The lag
 
 A history of confirmed versions would need no wall clock, but adds 500 ms to a lag of about 350 ms. The lag therefore uses the clocks of the standby alone: it reads its own time before it asks the source for a fresh version.
 
 ## Erasure
 
-The standby cannot map the source's oldest version to one of its own, so it ends its whole history after each retention of the source. The source does not wait for a standby, because it keeps no state for one.
+The standby cannot map the source's oldest version to one of its own, so it ends its whole history after each retention of the source.
+
+`erase --now` at first waited 2 s, and stranded a standby that was further behind.
+
+| Option | Outcome |
+| --- | --- |
+| After a 410, `replicate` compares both whole graphs | No state on the source, but each erasure could cost hours of lag, and the next one would restart the comparison. Not built. |
+| Every retention waits for the standbys | An abandoned standby would keep erased keys and old versions for good. Not built. |
+| **The root keeps each standby's version, and `erase --now` waits for it** | One root entry a second, without a version. A timeout ends the command with an error, and never with the retention. |
 
 ## What failed
 

@@ -310,6 +310,24 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                 appendReadMode("/v1/export?content=components&shard=" + shardId, mode), ComponentExportReader::new);
     }
 
+    public CompletableFuture<KeyExportReader> openKeyExport(long afterVersion) {
+        return openStream("/v1/export?content=keys&afterVersion=" + afterVersion, KeyExportReader::new);
+    }
+
+    public CompletableFuture<Map<String, Long>> listStandbys() {
+        return sendGet(() -> "/v1/standbys", ResponseDecoder::decodeStandbys);
+    }
+
+    public CompletableFuture<Map<String, Long>> recordStandby(String clusterId, long version) {
+        byte[] body = RequestEncoder.encodeObject(json -> {
+            json.writeStringField("clusterId", clusterId);
+            json.writeNumberField("version", version);
+        });
+        return send(
+                Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/standbys/record", body),
+                ResponseDecoder::decodeStandbys);
+    }
+
     public CompletableFuture<Long> writeNodes(List<String> nodes) {
         return send(
                 Request.createPost(
@@ -369,18 +387,22 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         }));
     }
 
-    public CompletableFuture<Long> addBlocks(String secret, List<String> hashes) {
-        return changeBlocks("/v1/restore/add-blocks", secret, hashes);
+    public CompletableFuture<Long> addBlocks(String secret, List<String> hashes, long basedOnVersion) {
+        return changeBlocks("/v1/restore/add-blocks", secret, hashes, basedOnVersion);
     }
 
     public CompletableFuture<Long> removeBlocks(String secret, List<String> hashes) {
-        return changeBlocks("/v1/replication/remove-blocks", secret, hashes);
+        return changeBlocks("/v1/replication/remove-blocks", secret, hashes, 0);
     }
 
-    private CompletableFuture<Long> changeBlocks(String target, String secret, List<String> hashes) {
+    private CompletableFuture<Long> changeBlocks(
+            String target, String secret, List<String> hashes, long basedOnVersion) {
         byte[] body = RequestEncoder.encodeObject(json -> {
             json.writeStringField("secret", secret);
             RequestEncoder.writeStrings(json, "blocks", hashes);
+            if (basedOnVersion != 0) {
+                json.writeNumberField("basedOnVersion", basedOnVersion);
+            }
             json.writeStringField("requestId", UUID.randomUUID().toString());
         });
         return send(Request.createPost(Kind.IDEMPOTENT_WRITE, target, body), json -> json.getLong("version"));

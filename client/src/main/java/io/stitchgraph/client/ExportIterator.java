@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * count. Otherwise it throws {@link StitchgraphException}, and keeps throwing. Not thread-safe.
  */
 public abstract sealed class ExportIterator<T> implements Iterator<T>, AutoCloseable
-        permits ExportReader, ComponentExportReader {
+        permits ExportReader, ComponentExportReader, KeyExportReader {
     private final InputStream stream;
     private final String itemName;
     private final boolean isFile;

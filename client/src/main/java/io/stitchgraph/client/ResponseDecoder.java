@@ -239,4 +239,11 @@ final class ResponseDecoder {
     static long getLagMillis(JsonObject json) {
         return json.hasValue("lagMillis") ? json.getLong("lagMillis") : 0;
     }
+
+    static Map<String, Long> decodeStandbys(JsonObject json) {
+        Map<String, Long> versions = new LinkedHashMap<>();
+        json.getObjects("standbys", standby -> standby)
+                .forEach(standby -> versions.put(standby.getString("clusterId"), standby.getLong("version")));
+        return versions;
+    }
 }

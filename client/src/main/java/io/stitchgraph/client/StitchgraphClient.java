@@ -427,9 +427,34 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.unblockNodes(nodes));
     }
 
-    /** Applies up to 10,000 {@link Block}s of an export, whose nodes must not exist here. Returns a version with them. */
-    public long addBlocks(String secret, List<String> hashes) {
-        return transport.await(() -> async.addBlocks(secret, hashes));
+    /**
+     * Applies up to 10,000 {@link Block}s of an export, whose nodes must not exist here. Returns a version with them.
+     *
+     * @param basedOnVersion a version that lacks the nodes, or 0 if no write can create them. The call throws
+     *     FAILED_PRECONDITION if a later version may have created one.
+     */
+    public long addBlocks(String secret, List<String> hashes, long basedOnVersion) {
+        return transport.await(() -> async.addBlocks(secret, hashes, basedOnVersion));
+    }
+
+    /** Streams the keys of at least the nodes that were created after afterVersion, at a fresh version. It also works during a restore. */
+    public KeyExportReader openKeyExport(long afterVersion) {
+        return transport.await(() -> async.openKeyExport(afterVersion));
+    }
+
+    /** Returns the version that each standby of this cluster has reported last, by the standby's clusterId. */
+    public Map<String, Long> listStandbys() {
+        return transport.await(async::listStandbys);
+    }
+
+    /** Reports that the standby clusterId has version, or with version 0, that it is no standby any more. */
+    public void recordStandby(String clusterId, long version) {
+        transport.await(() -> async.recordStandby(clusterId, version));
+    }
+
+    /** Returns the id of the cluster that this client calls, or null until a server has answered. */
+    public @Nullable String findClusterId() {
+        return transport.binding.getClusterId();
     }
 
     /** Returns the newest version that was committed by time. It throws VERSION_EXPIRED for a time before the cluster's history. */

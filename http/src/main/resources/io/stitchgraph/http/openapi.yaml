@@ -315,11 +315,11 @@ paths:
       parameters:
         - name: content
           in: query
-          description: "`salvage` needs `shard`, and streams every edge and ban of that shard that a suspended cluster still has, whatever its version."
-          schema: { type: string, enum: [graph, components, salvage], default: graph }
+          description: "`salvage` needs `shard`, and streams every edge and ban of that shard that a suspended cluster still has, whatever its version. `keys` streams only the nodes' keys, also during a restore."
+          schema: { type: string, enum: [graph, components, keys, salvage], default: graph }
         - name: afterVersion
           in: query
-          description: Streams an increment, which has only what has changed since this version. It needs content=graph.
+          description: Streams an increment, which has only what has changed since this version. It needs content=graph, or content=keys for at least the keys that are new since then.
           schema: { $ref: "#/components/schemas/Version" }
         - name: part
           in: query
@@ -815,6 +815,40 @@ paths:
                 required: [foundedReplicaCount]
                 properties:
                   foundedReplicaCount: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/standbys:
+    get:
+      operationId: listStandbys
+      summary: Lists the version that each standby of this cluster has reported last.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The standbys.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/StandbyList" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/standbys/record:
+    post:
+      operationId: recordStandby
+      summary: Reports the version that a standby has, which an erasure waits for. Version 0 drops the standby.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Standby" }
+            example: { clusterId: b2, version: 17 }
+      responses:
+        "200":
+          description: The standbys.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/StandbyList" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/settings:
@@ -1345,6 +1379,25 @@ components:
         - $ref: "#/components/schemas/RemovedEdge"
         - $ref: "#/components/schemas/RemovedBlock"
         - $ref: "#/components/schemas/ExportEnd"
+        - $ref: "#/components/schemas/NodeKey"
+    NodeKey:
+      type: object
+      required: [node]
+      additionalProperties: false
+      properties:
+        node: { $ref: "#/components/schemas/Key" }
+    Standby:
+      type: object
+      required: [clusterId, version]
+      additionalProperties: false
+      properties:
+        clusterId: { type: string, pattern: "^[a-z0-9]{1,64}$", description: The id of the standby. }
+        version: { $ref: "#/components/schemas/Version" }
+    StandbyList:
+      type: object
+      required: [standbys]
+      properties:
+        standbys: { type: array, items: { $ref: "#/components/schemas/Standby" } }
     BareNode:
       type: object
       description: A node that has no edge and no ban change.
@@ -1514,6 +1567,9 @@ components:
         secret: { $ref: "#/components/schemas/BlockHash" }
         blocks: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/BlockHash" } }
         requestId: { type: string, maxLength: 128 }
+        basedOnVersion:
+          $ref: "#/components/schemas/Version"
+          description: For add-blocks, a version that lacks the nodes. The call gets a 409 if a later version may have created one.
     BlockHash: { type: string, pattern: "^[0-9a-fA-F]{32}$" }
     Block:
       type: object

@@ -370,6 +370,16 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
+    public void startKeyExport(
+            long afterVersion, Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
+        var node = new ExportChunk.Node(new byte[] {'a'}, null, false);
+        complete(
+                timeoutMillis,
+                callback,
+                () -> new ExportChunk(version, List.of(), List.of(), List.of(node), List.of(), null));
+    }
+
+    @Override
     public void startComponentExport(
             Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
         var node = new ExportChunk.Node(new byte[] {'a'}, "c1", true);

@@ -102,7 +102,18 @@ final class FakeOperationService implements OperationService {
     }
 
     @Override
-    public void addBlocks(String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback) {
+    public void recordStandby(
+            String clusterId, long version, long timeoutMillis, Callback<Map<String, Long>> callback) {
+        callback.handleSuccess(version == 0 ? Map.of() : Map.of(clusterId, version));
+    }
+
+    @Override
+    public void addBlocks(
+            String requestId,
+            BlockGroup group,
+            long basedOnVersion,
+            long timeoutMillis,
+            Callback<OperationStatus> callback) {
         changeBlocks(OperationKind.BLOCK, requestId, new BlockChange(true, List.of(group)), callback);
     }
 

@@ -181,7 +181,8 @@ class BlockTest {
                 .groups()
                 .getFirst();
         Call<OperationStatus> block = send(
-                0, (service, callback) -> service.getOperations().addBlocks("large", group, TIMEOUT_MILLIS, callback));
+                0,
+                (service, callback) -> service.getOperations().addBlocks("large", group, 0, TIMEOUT_MILLIS, callback));
         assertThat(script.client.waitForCall(block).getErrorCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
 
         blockKeys(List.of(JUNK));
@@ -268,7 +269,7 @@ class BlockTest {
                 .getFirst();
         String requestId = "block" + requestCount++;
         return this.<OperationStatus>callOperations(
-                        (operations, callback) -> operations.addBlocks(requestId, group, TIMEOUT_MILLIS, callback))
+                        (operations, callback) -> operations.addBlocks(requestId, group, 0, TIMEOUT_MILLIS, callback))
                 .record()
                 .result()
                 .version();

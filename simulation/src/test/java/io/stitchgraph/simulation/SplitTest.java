@@ -20,6 +20,7 @@ import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.simulation.Remover.Selection;
@@ -179,7 +180,10 @@ class SplitTest {
     void unblocksNodeThatWasBlockedAfterTheUnblockWasSent() {
         for (String key : List.of("first", "second")) {
             dropMessages(message -> message instanceof CallRequest call
-                    && call.groupRequest() instanceof GroupRequest.ManageOperations(OperationChange.ChangeBlocks _));
+                    && call.groupRequest()
+                            instanceof
+                            GroupRequest.ManageOperations(
+                                    OperationRequest.Fenced(long _, OperationChange.ChangeBlocks _)));
             Call<OperationStatus> unblock = client.sendCall(
                     "unblock",
                     gatewayId,

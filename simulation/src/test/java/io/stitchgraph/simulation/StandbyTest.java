@@ -21,7 +21,9 @@ import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.SearchLimits;
+import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
@@ -36,7 +38,10 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyTest {
     private static final long TIMEOUT_MILLIS = 30_000;
@@ -209,6 +214,40 @@ class StandbyTest {
         assertThat(writeEdges(0, ImportState.NO_IMPORT).isSuccessful()).isTrue();
     }
 
+    @Test
+    void refusesRemovalThatWasAdmittedBeforeTheClusterBecameStandby() {
+        graph.dropMessages(message ->
+                message instanceof CallRequest call && call.groupRequest() instanceof GroupRequest.ManageOperations);
+        Call<OperationStatus> delayed =
+                sendRemoval(script.getFollowerIds(ScriptedCluster.ROOT).getFirst(), ImportState.NO_IMPORT);
+        script.runFor(Duration.ofMillis(100));
+        copyEdges(7, 0, 100);
+        graph.stopDropping();
+
+        assertThat(script.client.waitForCall(delayed).getErrorCode()).isEqualTo(ErrorCode.FAILED_PRECONDITION);
+        script.runFor(Duration.ofSeconds(5));
+        assertThat(readLatestSize()).isEqualTo(2);
+    }
+
+    /** The root's leader gets the second call before it has applied the first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void acceptsOnlyOneOfConcurrentRemovalAndFirstIncrement(boolean isRemovalFirst) {
+        var begin = new ImportStep.Begin(7, "source", 0, 100, true, 0);
+        List<Supplier<Call<?>>> senders = List.of(
+                () -> sendRemoval(getRootLeaderId(), ImportState.NO_IMPORT),
+                () -> this.<ImportState.Status>sendCall(
+                        getRootLeaderId(),
+                        0,
+                        (service, callback) -> service.getImports().changeState(begin, TIMEOUT_MILLIS, callback)));
+
+        List<Call<?>> calls = (isRemovalFirst ? senders : senders.reversed())
+                .stream().<Call<?>>map(Supplier::get).toList();
+        calls.forEach(script.client::waitForCall);
+
+        assertThat(calls).extracting(Call::getErrorCode).containsExactlyInAnyOrder(null, ErrorCode.FAILED_PRECONDITION);
+    }
+
     private static boolean hasImportAnswer(byte[] frame, long importId) {
         var reader = new ByteReader(frame);
         reader.readByte(); // The wire version.
@@ -272,9 +311,13 @@ class StandbyTest {
     }
 
     private Call<OperationStatus> startRemoval(long importId) {
+        return script.client.waitForCall(sendRemoval(getRootLeaderId(), importId));
+    }
+
+    private Call<OperationStatus> sendRemoval(int serverId, long importId) {
         var request = new RemovalRequest(new RemovalRequest.Nodes(KEYS, false), false, false);
-        return runCall(
-                getRootLeaderId(),
+        return sendCall(
+                serverId,
                 importId,
                 (service, callback) ->
                         service.getOperations().startRemoval("removal", request, TIMEOUT_MILLIS, callback));

@@ -270,10 +270,7 @@ public final class ImportCommand implements Callable<Integer> {
         if (isMerge || isRestore) {
             try (var client = new StitchgraphClient(createClientOptions(connection.getUrls()))) {
                 conflicts = ExportConflicts.readConflicts(client, sink.getBans());
-                if (!sink.getBlocks().isEmpty()
-                        && client.getStatus().findRestore().isEmpty()) {
-                    ExportBlocks.compareWithCluster(client, sink).printPresentNodes(getErrorWriter());
-                }
+                new ExportBlocks(client, sink, getErrorWriter()).skipPresentNodes();
             }
             conflicts.printLists(getErrorWriter());
         }

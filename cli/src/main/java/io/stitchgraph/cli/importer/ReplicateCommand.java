@@ -117,6 +117,7 @@ public final class ReplicateCommand implements Callable<Integer> {
                 reportNanos = startNanos + REPORT_INTERVAL.toNanos();
             }
             if (isDone) {
+                replicator.reportVersion(progress.standby().sourceVersion());
                 return;
             }
             Thread.sleep(Duration.ofMillis(intervalMillis).minusNanos(System.nanoTime() - startNanos));

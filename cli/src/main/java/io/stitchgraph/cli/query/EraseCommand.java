@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,11 +27,20 @@ import picocli.CommandLine.Parameters;
         description =
                 "Remove and block nodes, so that retention purges their keys from every server. It needs the admin token.")
 public final class EraseCommand implements Callable<Integer> {
-    /** Lets the consumers of the feed and a standby that are current read the removal before its history ends. */
+    /** Lets the consumers of the feed that are current read the removal before its history ends. The cluster does not know them. */
     private static final Duration CONSUMER_DELAY = Duration.ofSeconds(2);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     @Option(names = "--now", description = "Also purge the keys at once, which ends the history of the whole graph.")
     private boolean purgesNow;
+
+    @Option(
+            names = "--standby-timeout-seconds",
+            paramLabel = "N",
+            description =
+                    "With --now, fail before the purge if a standby lacks the removal and has not advanced for this long. Default: 60.")
+    private int standbyTimeoutSeconds = 60;
 
     @Mixin
     private RetentionRunner runner;
@@ -57,6 +68,7 @@ public final class EraseCommand implements Callable<Integer> {
                 runner.printNote("if this command ends before the purge has started, run it again");
                 long oldestVersion = Math.max(version, awaitLoads(client));
                 Thread.sleep(CONSUMER_DELAY);
+                awaitStandbys(client, oldestVersion);
                 runner.runRetention(client, oldestVersion);
             } else {
                 runner.printNote(describePurge(client, version));
@@ -87,6 +99,33 @@ public final class EraseCommand implements Callable<Integer> {
             }
         }
         return lastVersion;
+    }
+
+    /** Returns once every standby has reported version or a later one. A retention up to version would strand any other. */
+    private void awaitStandbys(StitchgraphClient client, long version) throws IOException, InterruptedException {
+        Map<String, Long> previous = Map.of();
+        long progressNanos = System.nanoTime();
+        while (true) {
+            Map<String, Long> behind = new TreeMap<>(client.listStandbys());
+            behind.values().removeIf(standbyVersion -> standbyVersion >= version);
+            if (behind.isEmpty()) {
+                return;
+            }
+            String names = String.join(" and ", behind.keySet());
+            if (!behind.keySet().equals(previous.keySet())) {
+                runner.printNote("waiting until the standby " + names + " has version " + version);
+            }
+            if (!behind.equals(previous)) {
+                previous = behind;
+                progressNanos = System.nanoTime();
+            } else if (Duration.ofNanos(System.nanoTime() - progressNanos).toSeconds() >= standbyTimeoutSeconds) {
+                throw new IOException(
+                        ("the nodes are removed and blocked, but not purged, because the standby %s lacks version %d; run this command again once"
+                                        + " 'stitchgraph replicate' runs, or purge without that standby, which must then be replaced: stitchgraph retain %d")
+                                .formatted(names, version, version));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     private static String describePurge(StitchgraphClient client, long version) {

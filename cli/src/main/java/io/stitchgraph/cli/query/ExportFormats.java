@@ -13,6 +13,7 @@ import io.stitchgraph.client.ExportIterator;
 import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.client.ExportReader;
 import io.stitchgraph.client.IncrementRecord;
+import io.stitchgraph.client.KeyExportReader;
 import io.stitchgraph.client.NodeComponent;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.client.VersionedEdge;
@@ -116,6 +117,7 @@ final class ExportFormats {
 
     static long countItems(ExportIterator<?> reader) {
         return switch (reader) {
+            case KeyExportReader _ -> throw new IllegalArgumentException("the command writes no export of keys");
             case ExportReader graph -> graph.getEdgeCount();
             case ComponentExportReader components -> components.getNodeCount();
         };

@@ -23,6 +23,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -217,13 +220,39 @@ class IncrementIT extends RestoreTestBase {
     void refusesIncrementAndStandbyBehindRetention() throws Exception {
         assertThat(replicateOnce()).isZero();
         client.writeBans(List.of("account:1"), false);
-        runSuccessfully(cluster, "erase", "account:4", "--now", "--yes");
+        assertThat(runCommand(cluster, "erase", "account:4", "--now", "--yes", "--standby-timeout-seconds=1")
+                        .error())
+                .contains("not purged", "stitchgraph retain");
+        assertThat(client.getStatus().oldestVersion()).isLessThanOrEqualTo(baseVersion);
+        runSuccessfully(cluster, "retain", String.valueOf(client.readVersion()), "--yes");
+        assertThat(client.listStandbys()).isEmpty();
 
         assertThat(runCommand(cluster, "export", "--after-version=" + baseVersion)
                         .error())
                 .contains("VERSION_EXPIRED");
         assertThat(replicateOnce()).isEqualTo(1);
         assertThat(copyClient.readReplication().sourceVersion()).isEqualTo(baseVersion);
+    }
+
+    @Test
+    void erasureWaitsForStandbyThatIsFarBehindButNotForPromotedOne() throws Exception {
+        assertThat(replicateOnce()).isZero();
+        var erasure =
+                CompletableFuture.runAsync(() -> runSuccessfully(cluster, "erase", "account:4", "--now", "--yes"));
+        while (client.readComponent("account:4", ReadMode.FRESH).component().exists()) {
+            Thread.sleep(100);
+        }
+        assertThatThrownBy(() -> erasure.get(6, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+        assertThat(replicateOnce()).isZero();
+        erasure.get();
+
+        assertThat(replicateOnce()).isZero();
+        runSuccessfully(copy, "cluster", "promote");
+        ExportedGraph.readFrom(copyClient, ReadMode.FRESH)
+                .assertEqualTo(ExportedGraph.readFrom(client, ReadMode.FRESH));
+        assertThat(replicateOnce()).isEqualTo(1);
+        assertThat(client.listStandbys()).isEmpty();
     }
 
     /** Returns the exit code. */

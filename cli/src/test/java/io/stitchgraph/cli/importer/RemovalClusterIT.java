@@ -11,16 +11,19 @@ import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.ComponentExportReader;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.Removal;
 import io.stitchgraph.client.StitchgraphClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +99,57 @@ class RemovalClusterIT extends RestoreTestBase {
         List<String> withoutOneBlock = Files.readAllLines(Path.of(backup)).subList(1, 3);
         assertThat(runImport("--merge", writeFile(withoutOneBlock)).error())
                 .contains("it has 1 blocks, but blockCount=2");
+    }
+
+    /** The writes follow the comparison of the keys. A bulk load's nodes bypass the root. */
+    @Test
+    void mergeBlocksNoNodeThatIsCreatedWhileItRuns() throws Exception {
+        String backup = exportBlocks(JUNK, "card:written", "card:loaded");
+        String loadFile = writeFile(List.of("account:1,card:loaded"));
+        var writes = new ArrayDeque<Runnable>(List.of(
+                () -> client.writeEdges(List.of(new Edge("account:1", "card:written"))),
+                () -> runSuccessfully(cluster, "import", "--bulk", loadFile)));
+
+        var result = runIntercepted(
+                path -> {
+                    if (path.endsWith("/add-blocks") && !writes.isEmpty()) {
+                        writes.remove().run();
+                    }
+                    return true;
+                },
+                "--merge",
+                backup);
+
+        assertThat(result.exitCode()).as(result.error()).isZero();
+        assertThat(result.error()).contains("not blocked: card:written", "not blocked: card:loaded");
+        assertThat(findBlockedIndexes(JUNK, "card:written", "card:loaded")).containsExactly(0);
+    }
+
+    @Test
+    void openRestoreBlocksNoNodeThatTheClusterHas() throws Exception {
+        String backup = exportBlocks(JUNK, "card:present");
+        beginRestore();
+        client.writeEdges(List.of(new Edge("account:1", "card:present")));
+
+        assertThat(runSuccessfully(cluster, "import", backup).error()).contains("not blocked: card:present");
+        assertThat(findBlockedIndexes(JUNK, "card:present")).containsExactly(0);
+    }
+
+    /** Returns an export that blocks keys, which the cluster then no longer does. */
+    private String exportBlocks(String... keys) {
+        client.writeEdges(List.of(new Edge("account:1", "card:1")));
+        client.awaitOperation(
+                client.startRemoval(Removal.ofNodes(List.of(keys), true)).operationId(), _ -> {});
+        String backup = directory.resolve("backup.jsonl").toString();
+        runSuccessfully(cluster, "export", "--output", backup);
+        client.unblockNodes(List.of(keys));
+        return backup;
+    }
+
+    private List<Integer> findBlockedIndexes(String... keys) {
+        return client.writeEdgesSkippingInvalid(
+                        Stream.of(keys).map(key -> new Edge("account:2", key)).toList(), List.of())
+                .skippedEdges();
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -107,6 +108,14 @@ public final class Stitcher {
                         getLargestComponents().stream().filter(component -> component.size() >= state.heavyThreshold))
                 .distinct()
                 .toList();
+    }
+
+    /**
+     * Returns true only if no version after afterVersion has created a key that satisfies condition. It reads only the
+     * window's current generation, and starts a new one if that is large, so a call with a later afterVersion can succeed.
+     */
+    public boolean proveNoNewKey(long afterVersion, Predicate<byte[]> condition) {
+        return state.window.proveNoNewKey(afterVersion, state.version, condition);
     }
 
     /** Returns true if each home shard has that many unused sequence numbers, and as many again for later writes. */

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The keys and labels that changed after the floor version, in two generations of append-only entries.
@@ -50,6 +51,9 @@ final class Window {
      * the table, which removes every one before its number is used again.
      */
     private static final int SWEEP_PART_COUNT = MIN_CHAIN_COUNT;
+
+    /** Bounds the time for which {@link #proveNoNewKey} delays the next version. */
+    private static final int MAX_SCANNED_ENTRY_COUNT = 1 << 18;
 
     private final Memory memory;
     private final int generationEntryCount;
@@ -243,6 +247,14 @@ final class Window {
         for (long offset = partOffset; offset < partOffset + partBytes; offset += Long.BYTES) {
             chainHeads.set(LONG, offset, keepIfLive(chainHeads.get(LONG, offset)));
         }
+    }
+
+    /** See {@link Stitcher#proveNoNewKey}. version is the newest one. */
+    boolean proveNoNewKey(long afterVersion, long version, Predicate<byte[]> condition) {
+        if (current.entryCount > MAX_SCANNED_ENTRY_COUNT) {
+            startGeneration(version);
+        }
+        return current.baseVersion <= afterVersion && !current.containsKey(condition);
     }
 
     /** Returns both generations, the older one first. */

@@ -7,7 +7,9 @@ import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.Segments;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The append-only entries of one generation of the {@link Window}, and the snapshots through which a checkpoint reads
@@ -54,16 +56,7 @@ final class WindowGeneration {
             if (isReleased) {
                 throw new IllegalStateException("the snapshot with baseVersion=" + baseVersion + " was already read");
             }
-            byte[] body = new byte[Window.MAX_BODY_BYTES];
-            for (MemorySegment slice : slices) {
-                for (long offset = 0; offset < slice.byteSize(); ) {
-                    int header = slice.get(INT, offset + HEADER_OFFSET);
-                    int length = header >>> 1;
-                    Segments.readBytes(slice, offset + BODY_OFFSET, body, length);
-                    visitor.visitEntry((header & KEY_FLAG) != 0, slice.get(LONG, offset + LABEL_OFFSET), body, length);
-                    offset += BODY_OFFSET + length;
-                }
-            }
+            visitEntries(slices, visitor);
             isReleased = true;
         }
     }
@@ -85,6 +78,28 @@ final class WindowGeneration {
         this.newPairs = new NewPairTable(shardCount);
         this.arena = arena;
         this.baseVersion = baseVersion;
+    }
+
+    boolean containsKey(Predicate<byte[]> condition) {
+        boolean[] isFound = {false};
+        visitEntries(
+                arena.getCommittedSlices(),
+                (isKey, _, body, length) ->
+                        isFound[0] = isFound[0] || (isKey && condition.test(Arrays.copyOf(body, length))));
+        return isFound[0];
+    }
+
+    private static void visitEntries(MemorySegment[] slices, EntryVisitor visitor) {
+        byte[] body = new byte[Window.MAX_BODY_BYTES];
+        for (MemorySegment slice : slices) {
+            for (long offset = 0; offset < slice.byteSize(); ) {
+                int header = slice.get(INT, offset + HEADER_OFFSET);
+                int length = header >>> 1;
+                Segments.readBytes(slice, offset + BODY_OFFSET, body, length);
+                visitor.visitEntry((header & KEY_FLAG) != 0, slice.get(LONG, offset + LABEL_OFFSET), body, length);
+                offset += BODY_OFFSET + length;
+            }
+        }
     }
 
     Snapshot captureSnapshot() {

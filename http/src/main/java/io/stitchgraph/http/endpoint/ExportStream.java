@@ -29,6 +29,7 @@ final class ExportStream {
     enum Content {
         GRAPH,
         COMPONENTS,
+        KEYS,
         SALVAGE
     }
 
@@ -81,13 +82,20 @@ final class ExportStream {
                             }
                         }
                         case COMPONENTS -> service.startComponentExport(shardId, mode, timeoutMillis, callback);
+                        case KEYS ->
+                            service.startKeyExport(
+                                    increment == null ? 0 : increment.afterVersion(),
+                                    shardId,
+                                    mode,
+                                    timeoutMillis,
+                                    callback);
                         case SALVAGE ->
                             service.startSalvage(Objects.requireNonNull(shardId), mode, timeoutMillis, callback);
                     }
                 },
                 chunk -> {
                     exchange.startStream(CONTENT_TYPE, timeoutMillis);
-                    if (increment == null) {
+                    if (increment == null || content == Content.KEYS) {
                         sendChunk(chunk);
                     } else {
                         startIncrement(increment, chunk);
@@ -210,7 +218,8 @@ final class ExportStream {
         json.writeStartObject();
         json.writeBooleanField("end", true);
         json.writeNumberField("version", version);
-        json.writeNumberField(content == Content.COMPONENTS ? "nodeCount" : "edgeCount", itemCount);
+        json.writeNumberField(
+                content == Content.COMPONENTS || content == Content.KEYS ? "nodeCount" : "edgeCount", itemCount);
         if (increment != null) {
             json.writeNumberField("afterVersion", increment.afterVersion());
             json.writeNumberField("recordCount", recordCount);

@@ -195,8 +195,9 @@ public final class GraphEndpoints {
         ExportStream.Content content = switch (query.hasParameter("content") ? query.getString("content") : "graph") {
             case "graph" -> ExportStream.Content.GRAPH;
             case "components" -> ExportStream.Content.COMPONENTS;
+            case "keys" -> ExportStream.Content.KEYS;
             case "salvage" -> ExportStream.Content.SALVAGE;
-            default -> throw ApiException.createInvalidArgument("content must be graph, components or salvage");
+            default -> throw ApiException.createInvalidArgument("content must be graph, components, keys or salvage");
         };
         if (content == ExportStream.Content.SALVAGE && shardId == null) {
             throw ApiException.createInvalidArgument("content=salvage needs shard");
@@ -213,8 +214,9 @@ public final class GraphEndpoints {
             }
             return null;
         }
-        if (content != ExportStream.Content.GRAPH) {
-            throw ApiException.createInvalidArgument("afterVersion needs content=graph");
+        if (content != ExportStream.Content.GRAPH
+                && (content != ExportStream.Content.KEYS || query.hasParameter("part"))) {
+            throw ApiException.createInvalidArgument("afterVersion needs content=graph, or content=keys without part");
         }
         long afterVersion = query.getLong("afterVersion", 0, Query.MAX_VERSION, 0);
         return switch (query.hasParameter("part") ? query.getString("part") : "all") {

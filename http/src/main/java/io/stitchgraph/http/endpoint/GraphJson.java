@@ -210,8 +210,10 @@ final class GraphJson {
         for (ExportChunk.Node node : chunk.nodes()) {
             json.writeStartObject();
             writeTextField(json, "node", node.key());
-            json.writeStringField("componentId", node.componentId());
-            json.writeBooleanField("banned", node.banned());
+            if (node.componentId() != null) {
+                json.writeStringField("componentId", node.componentId());
+                json.writeBooleanField("banned", node.banned());
+            }
             json.writeEndObject();
             json.writeRaw('\n');
         }

@@ -197,7 +197,11 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                 blocks -> callForAcceptance(
                         exchange,
                         callback -> service.addBlocks(
-                                blocks.requestId(), blocks.content(), query.getTimeoutMillis(), callback)));
+                                blocks.requestId(),
+                                blocks.content().group(),
+                                blocks.content().basedOnVersion(),
+                                query.getTimeoutMillis(),
+                                callback)));
     }
 
     void removeBlocks(Query query, Exchange exchange) {
@@ -206,7 +210,7 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                 blocks -> callForAcceptance(
                         exchange,
                         callback -> service.removeBlocks(
-                                blocks.requestId(), blocks.content(), query.getTimeoutMillis(), callback)));
+                                blocks.requestId(), blocks.content().group(), query.getTimeoutMillis(), callback)));
     }
 
     void getOperation(Query query, Exchange exchange) {

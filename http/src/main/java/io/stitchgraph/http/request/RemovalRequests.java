@@ -25,6 +25,9 @@ public final class RemovalRequests {
         }
     }
 
+    /** basedOnVersion is 0 if it is absent. */
+    public record Blocks(BlockGroup group, long basedOnVersion) {}
+
     private RemovalRequests() {}
 
     public static Named<RemovalRequest> parseRemoval(JsonReader reader) throws IOException {
@@ -120,7 +123,8 @@ public final class RemovalRequests {
         return Named.create(requestId, reader.requireField("nodes", keys));
     }
 
-    public static Named<BlockGroup> parseBlocks(JsonReader reader) throws IOException {
+    public static Named<Blocks> parseBlocks(JsonReader reader) throws IOException {
+        Long basedOnVersion = null;
         BlockHash secret = null;
         List<BlockHash> hashes = null;
         String requestId = null;
@@ -128,6 +132,12 @@ public final class RemovalRequests {
         for (String field = reader.nextField(); field != null; field = reader.nextField()) {
             switch (field) {
                 case "secret" -> secret = readHash(reader.requireFirst(secret));
+                case "basedOnVersion" ->
+                    basedOnVersion = Query.checkRange(
+                            "basedOnVersion",
+                            reader.requireFirst(basedOnVersion).readNonNegativeLong(),
+                            1,
+                            Query.MAX_VERSION);
                 case "blocks" ->
                     hashes = reader.requireFirst(hashes)
                             .readArray(1, GraphRequests.MAX_ITEM_COUNT, RemovalRequests::readHash);
@@ -137,8 +147,10 @@ public final class RemovalRequests {
         }
         return Named.create(
                 requestId,
-                BlockGroup.create(
-                        reader.requireField("secret", secret), reader.requireField("blocks", hashes).stream()));
+                new Blocks(
+                        BlockGroup.create(
+                                reader.requireField("secret", secret), reader.requireField("blocks", hashes).stream()),
+                        basedOnVersion == null ? 0 : basedOnVersion));
     }
 
     private static RemovalRequest.Selector createRange(long fromVersion, long toVersion) {

@@ -54,6 +54,8 @@ public enum Route {
     BEGIN_INCREMENT("POST", "/v1/replication/begin", Role.ADMIN),
     REMOVE_BLOCKS("POST", "/v1/replication/remove-blocks", Role.ADMIN),
     FINISH_INCREMENT("POST", "/v1/replication/finish", Role.ADMIN),
+    STANDBYS("GET", "/v1/standbys", Role.READ),
+    RECORD_STANDBY("POST", "/v1/standbys/record", Role.READ),
     PROMOTE("POST", "/v1/admin/promote", Role.ADMIN),
     ADD_SERVER("POST", "/v1/admin/servers", Role.ADMIN),
     REMOVE_SERVER("DELETE", "/v1/admin/servers/", Role.ADMIN),

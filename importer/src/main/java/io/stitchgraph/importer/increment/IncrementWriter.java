@@ -114,8 +114,8 @@ public final class IncrementWriter {
         runRemovals();
         unblocksBySecret.forEach((secret, hashes) ->
                 splitIntoBatches(hashes).forEach(batch -> observeVersion(client.removeBlocks(secret, batch))));
-        blocksBySecret.forEach((secret, hashes) ->
-                splitIntoBatches(hashes).forEach(batch -> observeVersion(client.addBlocks(secret, batch))));
+        blocksBySecret.forEach((secret, hashes) -> splitIntoBatches(hashes)
+                .forEach(batch -> observeVersion(client.addBlocks(secret, batch, /* basedOnVersion= */ 0))));
         writeBanChanges(true);
         writeBanChanges(false);
         // An unban creates no node, and one that was only banned and unbanned has no other line.

@@ -12,6 +12,7 @@ import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +32,9 @@ public final class Replicator {
     private static final int MAX_STREAM_COUNT = 64;
     private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
+    private static final long REPORT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final Duration LAST_REPORT_TIMEOUT = Duration.ofSeconds(2);
+
     /** None ends while a server of the standby is down, and a cluster refuses more than 16, which would stop the copying. */
     private static final int MAX_RUNNING_RETENTIONS = 8;
 
@@ -47,6 +51,8 @@ public final class Replicator {
     private @Nullable ClusterStatus sourceStatus;
     private long statusNanos;
     private long lastImportId;
+    private long reportedVersion;
+    private long reportNanos;
 
     /** A version of the standby that has the tails of copiedShardIds. */
     private final AtomicLong copiedVersion = new AtomicLong();
@@ -68,6 +74,7 @@ public final class Replicator {
     public Progress copyIncrement() {
         ReplicationStatus before = target.readReplication();
         if (before.state() == ReplicationStatus.State.PROMOTED) {
+            reportPromotion();
             throw new StitchgraphException(
                     ErrorCode.FAILED_PRECONDITION,
                     "the standby has been promoted, and takes no more increments of cluster " + before.clusterId());
@@ -82,6 +89,23 @@ public final class Replicator {
                         ErrorCode.UNAVAILABLE, "another step has changed the standby's state: " + failure.getDetail());
             }
             throw failure;
+        }
+    }
+
+    /** Tells the source that the standby needs no version before version, which an erasure waits for. */
+    public void reportVersion(long version) {
+        if (version != reportedVersion) {
+            source.recordStandby(Objects.requireNonNull(target.findClusterId()), version);
+            reportedVersion = version;
+            reportNanos = System.nanoTime();
+        }
+    }
+
+    private void reportPromotion() {
+        try {
+            source.withTimeout(LAST_REPORT_TIMEOUT).recordStandby(Objects.requireNonNull(target.findClusterId()), 0);
+        } catch (StitchgraphException _) {
+            // The loss of the source is the usual reason for a promotion.
         }
     }
 
@@ -155,6 +179,9 @@ public final class Replicator {
         var writer = new IncrementWriter(target, start);
         lastImportId = writer.getImportId();
         writer.beginIncrement(/* isStandby= */ true, readTimeMillis);
+        if (reportedVersion == 0 || System.nanoTime() - reportNanos > REPORT_INTERVAL_NANOS) {
+            reportVersion(start.afterVersion() > 0 ? start.afterVersion() : start.version());
+        }
         return writer;
     }
 

@@ -22,7 +22,7 @@ import java.util.stream.Gatherers;
 
 /** Writes the ban states of an import. Owned by the parsing thread. */
 final class BanWriter {
-    private static final int BATCH_SIZE = 5_000;
+    static final int BATCH_SIZE = 5_000;
     private static final int READ_BATCH_SIZE = 1_000;
     private static final int MAX_CONCURRENT_REQUESTS = 128;
 

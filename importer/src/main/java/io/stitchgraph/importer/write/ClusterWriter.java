@@ -170,8 +170,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     /** Writes the blocks and bans of sink, whose exports the session has admitted. It precedes every visible edge. */
     public ExportConflicts writeBans(RecordSink sink) {
         BanSet bans = sink.getBans();
-        session.getBlocks().printPresentNodes(errorWriter);
-        session.getBlocks().writeBlocks(client, this::observeVersion);
+        new ExportBlocks(client, sink, errorWriter).writeBlocks(this::observeVersion);
         conflicts = banWriter.writeExportBans(bans, errorWriter);
         writeListStates(bans, bans.selectNodes(state -> !state.isFromExport() && state.banned()), true);
         verifyWrites();

@@ -3,9 +3,10 @@ package io.stitchgraph.importer.write;
 import static io.stitchgraph.platform.TerminalText.escapeText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stitchgraph.client.ComponentExportReader;
-import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.ErrorCode;
+import io.stitchgraph.client.KeyExportReader;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.core.block.BlockHash;
 import io.stitchgraph.core.block.BlockHasher;
 import io.stitchgraph.importer.record.RecordSink;
@@ -18,45 +19,73 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
- * The blocks of an import's exports. An import only adds, so it blocks no node that the cluster has.
- *
- * @param hashesBySecret the blocks to apply
- * @param presentNodes the cluster's nodes that the exports block
+ * The blocks of an import's exports. An import only adds, so it blocks no node that the cluster has. A hash does not show its
+ * key, so this reads every key of the cluster, and then the newer ones until the root can check the rest. One thread may use it.
  */
-public record ExportBlocks(Map<BlockHash, Set<BlockHash>> hashesBySecret, List<String> presentNodes) {
-    static final ExportBlocks NONE = new ExportBlocks(Map.of(), List.of());
+public final class ExportBlocks {
+    private final StitchgraphClient client;
+    private final PrintWriter errorWriter;
 
-    /** Reads every key of the cluster if sink has a block, because a hash does not show its key. */
-    public static ExportBlocks compareWithCluster(StitchgraphClient client, RecordSink sink) {
-        if (sink.getBlocks().isEmpty()) {
-            return NONE;
-        }
-        Map<BlockHash, Set<BlockHash>> hashesBySecret = new LinkedHashMap<>();
+    /** The blocks that are still to be applied. comparedVersion has none of their nodes. */
+    private final Map<BlockHash, Set<BlockHash>> hashesBySecret = new LinkedHashMap<>();
+
+    private long comparedVersion;
+
+    public ExportBlocks(StitchgraphClient client, RecordSink sink, PrintWriter errorWriter) {
+        this.client = client;
+        this.errorWriter = errorWriter;
         sink.getBlocks().forEach((secret, hashes) -> hashesBySecret.put(secret, new LinkedHashSet<>(hashes)));
-        Set<String> presentNodes = new LinkedHashSet<>();
-        var hasher = new BlockHasher();
-        try (ComponentExportReader nodes = client.openComponentExport(ReadMode.FRESH)) {
-            nodes.forEachRemaining(node -> hashesBySecret.forEach((secret, hashes) -> {
-                if (hashes.remove(hasher.hashKey(secret, node.node().getBytes(UTF_8)))) {
-                    presentNodes.add(node.node());
-                }
-            }));
+    }
+
+    /** Prints the cluster's nodes that the exports block, and drops their blocks. */
+    public void skipPresentNodes() {
+        if (hashesBySecret.isEmpty()) {
+            return;
         }
-        return new ExportBlocks(hashesBySecret, List.copyOf(presentNodes));
+        try {
+            compareKeysAfter(comparedVersion);
+        } catch (StitchgraphException failure) {
+            if (failure.getCode() != ErrorCode.VERSION_EXPIRED && failure.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                throw failure;
+            }
+            compareKeysAfter(0); // A retention or a recovery has taken comparedVersion.
+        }
     }
 
-    public void printPresentNodes(PrintWriter writer) {
-        presentNodes.forEach(node -> writer.println(
-                "# not blocked: " + escapeText(node) + " is blocked in the export, but exists in this cluster"));
-        writer.flush();
-    }
-
-    void writeBlocks(StitchgraphClient client, LongConsumer versionListener) {
+    void writeBlocks(LongConsumer versionListener) {
+        skipPresentNodes();
         hashesBySecret.forEach((secret, hashes) -> {
-            for (List<String> batch : BanWriter.splitIntoBatches(
-                    hashes.stream().map(BlockHash::toString).toList())) {
-                versionListener.accept(client.addBlocks(secret.toString(), batch));
+            while (!hashes.isEmpty()) {
+                List<BlockHash> batch =
+                        hashes.stream().limit(BanWriter.BATCH_SIZE).toList();
+                try {
+                    versionListener.accept(client.addBlocks(
+                            secret.toString(),
+                            batch.stream().map(BlockHash::toString).toList(),
+                            comparedVersion));
+                    batch.forEach(hashes::remove);
+                } catch (StitchgraphException failure) {
+                    if (failure.getCode() != ErrorCode.FAILED_PRECONDITION
+                            || !String.valueOf(failure.getMessage()).contains("basedOnVersion=")) {
+                        throw failure;
+                    }
+                    skipPresentNodes();
+                }
             }
         });
+    }
+
+    private void compareKeysAfter(long afterVersion) {
+        var hasher = new BlockHasher();
+        try (KeyExportReader keys = client.openKeyExport(afterVersion)) {
+            keys.forEachRemaining(key -> hashesBySecret.forEach((secret, hashes) -> {
+                if (hashes.remove(hasher.hashKey(secret, key.getBytes(UTF_8)))) {
+                    errorWriter.println("# not blocked: " + escapeText(key)
+                            + " is blocked in the export, but exists in this cluster");
+                    errorWriter.flush();
+                }
+            }));
+            comparedVersion = keys.getVersion();
+        }
     }
 }

@@ -40,7 +40,6 @@ public final class RestoreSession {
     private boolean isAdmitted;
     private List<String> clusterIds = List.of();
     private long exportVersion;
-    private ExportBlocks blocks = ExportBlocks.NONE;
     private volatile @Nullable RestoreStatus restore;
 
     /**
@@ -95,12 +94,6 @@ public final class RestoreSession {
                 .mapToLong(ExportSummary::getVersion)
                 .max()
                 .orElse(0);
-        // A restore in progress refuses reads, and has only the nodes of exports.
-        blocks = mode == Mode.DEFAULT
-                        || sink.getBlocks().isEmpty()
-                        || readStatus().findRestore().isPresent()
-                ? new ExportBlocks(sink.getBlocks(), List.of())
-                : ExportBlocks.compareWithCluster(client, sink);
         RestoreStatus current;
         boolean needsOption = true;
         if (isExact(sink) || mode == Mode.RESTORE) {
@@ -135,11 +128,6 @@ public final class RestoreSession {
         }
         restore = current;
         isAdmitted = true;
-    }
-
-    /** Returns the blocks of the exports that have been admitted. */
-    ExportBlocks getBlocks() {
-        return blocks;
     }
 
     /** Follows a loss of this run's writes, which may include the beginning of its restore. */

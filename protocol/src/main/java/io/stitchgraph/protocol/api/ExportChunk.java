@@ -82,11 +82,13 @@ public record ExportChunk(
         SALVAGE,
         /** Only in an increment, like REMOVED_EDGES. */
         REMOVED_NODES,
-        REMOVED_EDGES
+        REMOVED_EDGES,
+        /** The only section of an export of keys. */
+        KEYS
     }
 
-    /** One line of an export of components. */
-    public record Node(byte[] key, String componentId, boolean banned) {}
+    /** One line of an export of components. In an export of keys, componentId is null and banned is false. */
+    public record Node(byte[] key, @Nullable String componentId, boolean banned) {}
 
     /** Where an export continues. Opaque to the caller. */
     public record Position(

@@ -76,6 +76,14 @@ public interface GraphService {
     void startComponentExport(
             @Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
 
+    /** Like {@link #startExport}, for the keys of at least the nodes that were created after afterVersion. It also answers during a restore. */
+    void startKeyExport(
+            long afterVersion,
+            @Nullable Integer shardId,
+            ReadMode mode,
+            long timeoutMillis,
+            Callback<ExportChunk> callback);
+
     /** Like {@link #startExport}, for every edge and ban that a suspended shard still has. Those are no version of the graph. */
     void startSalvage(int shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
 

@@ -44,14 +44,27 @@ public interface OperationService {
     /** Commits changes, in which an empty value unsets its setting. The result is the current settings, so no changes make a fresh read. */
     void changeSettings(Map<Setting, OptionalDouble> changes, long timeoutMillis, Callback<Settings> callback);
 
+    /** Records that the standby clusterId has version, and returns the versions of all standbys. Version 0 drops it, so an empty clusterId then makes a fresh read. */
+    void recordStandby(String clusterId, long version, long timeoutMillis, Callback<Map<String, Long>> callback);
+
     /** Starts a retention, or returns the one that has requestId. An oldestVersion below the present one repeats only the purge. */
     void startRetention(String requestId, long oldestVersion, long timeoutMillis, Callback<OperationStatus> callback);
 
     /** Ends the blocks of keys, or returns the unblock that has requestId. The result is done. */
     void unblockNodes(String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback);
 
-    /** Adds blocks of an export, whose nodes must be absent, or returns the operation that has requestId. The result is done. */
-    void addBlocks(String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback);
+    /**
+     * Adds blocks of an export, whose nodes must be absent, or returns the operation that has requestId. The result is done.
+     *
+     * @param basedOnVersion a version that lacks the nodes, or 0 if no write can create them. The call fails with
+     *     FAILED_PRECONDITION if a later version may have created one.
+     */
+    void addBlocks(
+            String requestId,
+            BlockGroup group,
+            long basedOnVersion,
+            long timeoutMillis,
+            Callback<OperationStatus> callback);
 
     /** Ends blocks that an increment names by their hashes, like {@link #addBlocks}. */
     void removeBlocks(String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback);

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,7 +115,7 @@ public final class OperationLeader {
                 table.get().encode(writer);
                 caller.sendResult(0, Bytes.wrap(writer));
             }
-            case OperationRequest.ReadBlocks _, OperationRequest.ReadRemovals _ ->
+            case OperationRequest.ReadBlocks _, OperationRequest.ReadRemovals _, OperationRequest.Fenced _ ->
                 throw new IllegalArgumentException("request=" + request + " is for the root's state");
             case OperationRequest.CheckCapacity check ->
                 sendRefusal(
@@ -164,6 +165,22 @@ public final class OperationLeader {
         if (pendingChanges.stream().noneMatch(pending -> pending.caller() == null)) {
             logChange(null, change, change);
         }
+    }
+
+    /** Returns true if a load or a removal is unfinished, or its start is logged and not yet applied. */
+    public boolean hasWriter() {
+        Stream<OperationRecord.Definition> started = table.get().records().stream()
+                .filter(record -> !record.isEnded())
+                .map(OperationRecord::definition);
+        Stream<OperationRecord.Definition> starting = pendingChanges.stream()
+                .flatMap(pending -> switch (pending.request()) {
+                    case OperationChange.Start start -> Stream.of(start.definition());
+                    case OperationChange.StartRemoval start -> Stream.of(start.definition());
+                    default -> Stream.empty();
+                });
+        return Stream.concat(started, starting)
+                .map(OperationRecord.Definition::kind)
+                .anyMatch(kind -> kind == OperationKind.LOAD || kind == OperationKind.REMOVAL);
     }
 
     /** For an operation without a coordinator. */
@@ -272,6 +289,10 @@ public final class OperationLeader {
             var writer = new ByteWriter();
             settings.get().encode(writer);
             caller.sendResult(0, Bytes.wrap(writer));
+            return;
+        }
+        if (request instanceof OperationChange.RecordStandby) {
+            caller.sendResult(0, Bytes.wrap(removals.get().retention().encodeStandbys(new ByteWriter())));
             return;
         }
         OperationTable current = table.get();

@@ -340,6 +340,17 @@ public final class Gateway implements GraphService {
     }
 
     @Override
+    public void startKeyExport(
+            long afterVersion,
+            @Nullable Integer shardId,
+            ReadMode mode,
+            long timeoutMillis,
+            Callback<ExportChunk> callback) {
+        var increment = new Increment(afterVersion, /* hasHead= */ false, /* hasTail= */ true);
+        startExportAt(ExportChunk.Section.KEYS, increment, shardId, mode, timeoutMillis, callback);
+    }
+
+    @Override
     public void startSalvage(int shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
         startExportAt(ExportChunk.Section.UNSHIPPED_EDGES, null, shardId, mode, timeoutMillis, callback);
     }

@@ -29,7 +29,9 @@ public record CallResponse(long callId, Status status, long value, Bytes payload
         /** The write had no effect, because the outbox for the shard whose id is value is full. */
         OUTBOX_FULL,
         /** Retention has deleted the version of the read on this replica. */
-        VERSION_EXPIRED
+        VERSION_EXPIRED,
+        /** The state of imports refuses the write. payload is a message for the client. */
+        FAILED_PRECONDITION
     }
 
     /** Returns the answer to a write. latestVersion is where an expired one is resolved again. */

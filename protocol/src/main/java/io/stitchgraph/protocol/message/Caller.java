@@ -13,7 +13,11 @@ public record Caller(Messenger messenger, int serverId, long callId) {
     }
 
     public void sendInvalid(String message) {
+        sendRefusal(CallResponse.Status.INVALID, message);
+    }
+
+    public void sendRefusal(CallResponse.Status status, String message) {
         Bytes payload = Bytes.wrap(new ByteWriter().writeString(message));
-        messenger.send(serverId, new CallResponse(callId, CallResponse.Status.INVALID, 0, payload));
+        messenger.send(serverId, new CallResponse(callId, status, 0, payload));
     }
 }

@@ -69,7 +69,10 @@ public sealed interface OperationChange extends OperationRequest {
         }
     }
 
-    /** Adds an operation that applies change at once, unless one has its name. */
+    /**
+     * Adds an operation that applies change at once, unless one has its name. If definition has a version, its sender has found
+     * the nodes of change absent in that version, and it has no effect unless the root can prove that they still are.
+     */
     record ChangeBlocks(OperationRecord.Definition definition, BlockChange change) implements OperationChange {
         static ChangeBlocks decode(ByteReader reader) {
             return new ChangeBlocks(OperationRecord.Definition.decode(reader), BlockChange.decode(reader));
@@ -93,6 +96,14 @@ public sealed interface OperationChange extends OperationRequest {
         public void encodeFields(ByteWriter writer) {
             definition.encode(writer);
             writer.writeBytes(removal);
+        }
+    }
+
+    /** Applies {@link RetentionState#withStandby}. The answer has the standbys' versions after it. */
+    record RecordStandby(String clusterId, long version) implements OperationChange {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeString(clusterId).writeVarint(version);
         }
     }
 

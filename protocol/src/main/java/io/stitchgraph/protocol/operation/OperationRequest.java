@@ -9,6 +9,7 @@ import java.util.function.Function;
 /** What a server asks of the root's leader about operations. */
 public sealed interface OperationRequest
         permits OperationChange,
+                OperationRequest.Fenced,
                 OperationRequest.CheckCapacity,
                 OperationRequest.CheckRuleCapacity,
                 OperationRequest.ReadBlocks,
@@ -86,6 +87,14 @@ public sealed interface OperationRequest
         }
     }
 
+    /** A change that writes to the graph, which the leader logs only while the state of imports admits importId. */
+    record Fenced(long importId, OperationChange change) implements OperationRequest {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            Codec.encode(change, writer.writeVarint(importId));
+        }
+    }
+
     /** Encodes a request as a type and its fields. */
     final class Codec {
         private record Type(Class<?> requestClass, Function<ByteReader, OperationRequest> decoder) {}
@@ -130,7 +139,11 @@ public sealed interface OperationRequest
                 new Type(CheckRuleCapacity.class, in -> new CheckRuleCapacity(in.readVarint(), in.readVarint32())),
                 new Type(
                         OperationChange.ReplaceSettings.class,
-                        in -> new OperationChange.ReplaceSettings(Settings.decode(in))));
+                        in -> new OperationChange.ReplaceSettings(Settings.decode(in))),
+                new Type(Fenced.class, in -> new Fenced(in.readVarint(), decode(in, OperationChange.class))),
+                new Type(
+                        OperationChange.RecordStandby.class,
+                        in -> new OperationChange.RecordStandby(in.readString(), in.readVarint())));
 
         private Codec() {}
 

@@ -174,7 +174,7 @@ public record OperationTable(
             case OperationChange.FinishPart finish -> applyFinishPart(finish, rootVersion);
             case OperationChange.Fail fail -> applyFail(fail);
             case OperationChange.ChangeBlocks _ -> null; // It makes a version, and so needs addDoneOperation.
-            case OperationChange.ReplaceSettings _ -> null;
+            case OperationChange.ReplaceSettings _, OperationChange.RecordStandby _ -> null;
             case OperationChange.AttemptChange step -> applyAttemptChange(step);
         };
         return changed == null

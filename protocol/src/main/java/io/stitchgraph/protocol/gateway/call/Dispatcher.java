@@ -169,6 +169,11 @@ public final class Dispatcher implements GroupCaller {
                         pending,
                         ErrorCode.UNAVAILABLE,
                         describeGroup(groupId) + " cannot tell whether the write took effect");
+            case FAILED_PRECONDITION ->
+                failCall(
+                        pending,
+                        ErrorCode.FAILED_PRECONDITION,
+                        response.payload().openReader().readString());
             case INVALID ->
                 failCall(
                         pending,

@@ -142,7 +142,8 @@ public final class Listings {
                                 read, position.getAfterVersion(), version, () -> readExportChunk(read, position));
             }
         };
-        return new Read<>(services, mode, body, callback);
+        var read = new Read<>(services, mode, body, callback);
+        return positionAt.apply(0).section() == Section.KEYS ? read.allowDuringRestore() : read;
     }
 
     private <T> void readFirstPage(
@@ -209,7 +210,7 @@ public final class Listings {
             case BAN_CHANGES -> GroupRequest.Scan.Kind.NOTED_BAN_CHANGES;
             case EDGES -> GroupRequest.Scan.Kind.ALL_EDGES;
             case BARE_NODES -> GroupRequest.Scan.Kind.BARE_NODES;
-            case NODES -> GroupRequest.Scan.Kind.ALL_NODES;
+            case NODES, KEYS -> GroupRequest.Scan.Kind.ALL_NODES;
             case UNSHIPPED_EDGES -> GroupRequest.Scan.Kind.UNSHIPPED_EDGES;
             case SALVAGE -> GroupRequest.Scan.Kind.SALVAGE;
             case REMOVED_NODES -> GroupRequest.Scan.Kind.REMOVED_NODES;
@@ -254,6 +255,7 @@ public final class Listings {
     private static boolean mayBeEmpty(ExportChunk.Position position) {
         return position.getAfterVersion() > 0
                 && position.shardPosition().length == 0
+                && position.section() != Section.KEYS
                 && position.section() != Section.EDGES
                 && position.section() != Section.BARE_NODES;
     }
@@ -297,6 +299,14 @@ public final class Listings {
                 edges = writes.edges();
                 banChanges = writes.banChanges();
                 bareNodes = writes.bareNodes();
+                yield slice;
+            }
+            case KEYS -> {
+                Slice<ExportChunk.Node> slice = GroupRequest.Scan.decodeSlice(
+                        payload,
+                        reader ->
+                                new ExportChunk.Node(LabeledNode.decode(reader).key(), null, false));
+                nodes = slice.items();
                 yield slice;
             }
             case NODES -> {
@@ -370,6 +380,7 @@ public final class Listings {
                 }
                 yield increment.hasTail() ? position.moveTo(position.firstShardId(), Section.EDGES, START) : null;
             }
+            case KEYS -> isLastShard ? null : position.moveTo(shardId + 1, Section.KEYS, START);
             case EDGES -> position.moveTo(shardId, Section.BARE_NODES, START);
             default -> isLastShard ? null : position.moveTo(shardId + 1, Section.EDGES, START);
         };

@@ -54,8 +54,8 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         return !(mode instanceof ReadMode.Pinned);
     }
 
-    /** For a read that only selects or checks a version, and shows nothing of the graph. A standby answers it too. */
-    Read<T> allowDuringRestore() {
+    /** For a read that only selects or checks a version, or lists keys, and so shows no component and no ban. A standby answers it too. */
+    public Read<T> allowDuringRestore() {
         isRefusedDuringRestore = false;
         return this;
     }

@@ -37,6 +37,7 @@ import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.operation.PartEnd;
 import io.stitchgraph.protocol.operation.RemovalDefinition;
 import io.stitchgraph.protocol.operation.RemovalTable;
+import io.stitchgraph.protocol.operation.RetentionState;
 import io.stitchgraph.protocol.operation.Setting;
 import io.stitchgraph.protocol.operation.Settings;
 import io.stitchgraph.protocol.placement.Placement;
@@ -82,20 +83,25 @@ public final class OperationCalls implements OperationService, RootCaller {
     private void joinLoad(
             String name, int partCount, LoadPart part, long timeoutMillis, Callback<OperationStatus> callback) {
         var start = new OperationChange.Start(createDefinition(OperationKind.LOAD, name, 0, partCount), part);
-        startOperation(start, timeoutMillis, callback, status -> {
-            OperationRecord load = status.record();
-            LoadPart known = load.findPart(part.number());
-            if (load.definition().partCount() != partCount) {
-                callback.handleFailure(
-                        ErrorCode.INVALID_ARGUMENT,
-                        "partCount=%d differs from partCount=%d of the load with this name"
-                                .formatted(partCount, load.definition().partCount()));
-            } else if (known != null && !canJoinPart(known, part.inputId())) {
-                callback.handleFailure(ErrorCode.INVALID_ARGUMENT, describeOtherInput(load, known));
-            } else {
-                callback.handleSuccess(status);
-            }
-        });
+        startOperation(
+                start,
+                /* writesGraph= */ true,
+                timeoutMillis,
+                callback,
+                status -> {
+                    OperationRecord load = status.record();
+                    LoadPart known = load.findPart(part.number());
+                    if (load.definition().partCount() != partCount) {
+                        callback.handleFailure(
+                                ErrorCode.INVALID_ARGUMENT,
+                                "partCount=%d differs from partCount=%d of the load with this name"
+                                        .formatted(partCount, load.definition().partCount()));
+                    } else if (known != null && !canJoinPart(known, part.inputId())) {
+                        callback.handleFailure(ErrorCode.INVALID_ARGUMENT, describeOtherInput(load, known));
+                    } else {
+                        callback.handleSuccess(status);
+                    }
+                });
     }
 
     @Override
@@ -142,7 +148,8 @@ public final class OperationCalls implements OperationService, RootCaller {
         Callback<Components> onVersion = forwardFailure(callback, components -> {
             long version = components.stamp().version();
             var start = new OperationChange.Start(createDefinition(OperationKind.AUDIT, requestId, version, 0), null);
-            startOperation(start, remainingMillis.getAsLong(), callback, callback::handleSuccess);
+            startOperation(
+                    start, /* writesGraph= */ false, remainingMillis.getAsLong(), callback, callback::handleSuccess);
         });
         admission.startRequest(
                 ComponentReads.createRead(services, List.of(), mode, onVersion), 1, MAX_CALL_COUNT, timeoutMillis);
@@ -167,7 +174,13 @@ public final class OperationCalls implements OperationService, RootCaller {
                 new RemovalDefinition(rule, blocks, request.removesIsolatedNodes(), request.isDryRun()).encodeBytes();
         Consumer<RemovalRule> start = rule -> {
             byte[] removal = encodeRemoval.apply(rule);
-            startRemoval(requestId, removal, getPartitioner().hashKey(removal), remainingMillis.getAsLong(), callback);
+            startRemoval(
+                    requestId,
+                    removal,
+                    getPartitioner().hashKey(removal),
+                    request.isDryRun(),
+                    remainingMillis.getAsLong(),
+                    callback);
         };
         switch (request.selector()) {
             case RemovalRequest.Edges(List<Edge> edges) -> start.accept(new RemovalRule.Edges(edges));
@@ -184,6 +197,7 @@ public final class OperationCalls implements OperationService, RootCaller {
                                 requestId,
                                 encodeRemoval.apply(new RemovalRule.Expiry(version)),
                                 requestHash,
+                                request.isDryRun(),
                                 remainingMillis.getAsLong(),
                                 callback));
                 admission.startRequest(
@@ -223,11 +237,22 @@ public final class OperationCalls implements OperationService, RootCaller {
     }
 
     @Override
+    public void recordStandby(
+            String clusterId, long version, long timeoutMillis, Callback<Map<String, Long>> callback) {
+        startCall(
+                admission,
+                new OperationChange.RecordStandby(clusterId, version),
+                timeoutMillis,
+                forwardFailure(callback, answer -> callback.handleSuccess(RetentionState.decodeStandbys(answer))));
+    }
+
+    @Override
     public void startRetention(
             String requestId, long oldestVersion, long timeoutMillis, Callback<OperationStatus> callback) {
         LongSupplier remainingMillis = startTimeout(timeoutMillis);
         Runnable start = () -> startOperation(
                 new OperationChange.Start(createDefinition(OperationKind.RETENTION, requestId, oldestVersion, 0), null),
+                /* writesGraph= */ false,
                 remainingMillis.getAsLong(),
                 callback,
                 status -> {
@@ -255,19 +280,35 @@ public final class OperationCalls implements OperationService, RootCaller {
     @Override
     public void unblockNodes(
             String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback) {
-        changeBlocks(OperationKind.UNBLOCK, requestId, blocks -> blocks.createUnblock(keys), timeoutMillis, callback);
+        changeBlocks(
+                createDefinition(OperationKind.UNBLOCK, requestId, 0, 0),
+                blocks -> blocks.createUnblock(keys),
+                timeoutMillis,
+                callback);
     }
 
     @Override
-    public void addBlocks(String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback) {
+    public void addBlocks(
+            String requestId,
+            BlockGroup group,
+            long basedOnVersion,
+            long timeoutMillis,
+            Callback<OperationStatus> callback) {
         changeBlocks(
-                OperationKind.BLOCK, requestId, _ -> new BlockChange(true, List.of(group)), timeoutMillis, callback);
+                createDefinition(OperationKind.BLOCK, requestId, basedOnVersion, 0),
+                _ -> new BlockChange(true, List.of(group)),
+                timeoutMillis,
+                callback);
     }
 
     @Override
     public void removeBlocks(
             String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback) {
-        changeBlocks(OperationKind.UNBLOCK, requestId, blocks -> blocks.createUnblock(group), timeoutMillis, callback);
+        changeBlocks(
+                createDefinition(OperationKind.UNBLOCK, requestId, 0, 0),
+                blocks -> blocks.createUnblock(group),
+                timeoutMillis,
+                callback);
     }
 
     @Override
@@ -356,20 +397,18 @@ public final class OperationCalls implements OperationService, RootCaller {
     }
 
     private void changeBlocks(
-            OperationKind kind,
-            String requestId,
+            OperationRecord.Definition definition,
             Function<BlockList, BlockChange> createChange,
             long timeoutMillis,
             Callback<OperationStatus> callback) {
         imports.runIfAdmitted(
                 timeoutMillis,
                 callback,
-                remainingMillis -> logBlockChange(kind, requestId, createChange, remainingMillis, callback));
+                remainingMillis -> logBlockChange(definition, createChange, remainingMillis, callback));
     }
 
     private void logBlockChange(
-            OperationKind kind,
-            String requestId,
+            OperationRecord.Definition definition,
             Function<BlockList, BlockChange> createChange,
             long timeoutMillis,
             Callback<OperationStatus> callback) {
@@ -382,17 +421,24 @@ public final class OperationCalls implements OperationService, RootCaller {
                 return;
             }
             // The root ignores an unblock if a block with a new secret has overtaken it.
-            Runnable retry = () -> changeBlocks(kind, requestId, createChange, remainingMillis.getAsLong(), callback);
+            Runnable onIgnored = change.blocks()
+                    // The importer recognizes this text.
+                    ? () -> callback.handleFailure(
+                            ErrorCode.FAILED_PRECONDITION,
+                            "a version after basedOnVersion=" + definition.version()
+                                    + " may have created one of the nodes")
+                    : () -> changeBlocks(definition, createChange, remainingMillis.getAsLong(), callback);
             int newBlockCount = change.blocks() ? blocks.selectEffective(change).countHashes() : 0;
             checkBlockCapacity(
                     newBlockCount,
                     remainingMillis.getAsLong(),
                     callback,
                     () -> callForStatus(
-                            new OperationChange.ChangeBlocks(createDefinition(kind, requestId, 0, 0), change),
+                            new OperationRequest.Fenced(
+                                    callback.getImportId(), new OperationChange.ChangeBlocks(definition, change)),
                             remainingMillis.getAsLong(),
                             forwardFailure(
-                                    callback, status -> status.ifPresentOrElse(callback::handleSuccess, retry))));
+                                    callback, status -> status.ifPresentOrElse(callback::handleSuccess, onIgnored))));
         });
     }
 
@@ -416,17 +462,23 @@ public final class OperationCalls implements OperationService, RootCaller {
             String requestId,
             byte[] encoded,
             long requestHash,
+            boolean isDryRun,
             long timeoutMillis,
             Callback<OperationStatus> callback) {
         int tag = (int) (requestHash ^ getPartitioner().hashKey(requestId.getBytes(UTF_8)));
         var definition = new OperationRecord.Definition(OperationKind.REMOVAL, requestId, tag, 0, 0);
-        startOperation(new OperationChange.StartRemoval(definition, encoded), timeoutMillis, callback, status -> {
-            if (status.record().definition().tag() == tag) {
-                callback.handleSuccess(status);
-            } else {
-                refuseReusedId(status, callback);
-            }
-        });
+        startOperation(
+                new OperationChange.StartRemoval(definition, encoded),
+                /* writesGraph= */ !isDryRun,
+                timeoutMillis,
+                callback,
+                status -> {
+                    if (status.record().definition().tag() == tag) {
+                        callback.handleSuccess(status);
+                    } else {
+                        refuseReusedId(status, callback);
+                    }
+                });
     }
 
     private static void refuseReusedId(OperationStatus status, Callback<?> callback) {
@@ -468,8 +520,13 @@ public final class OperationCalls implements OperationService, RootCaller {
     }
 
     private void startOperation(
-            OperationChange start, long timeoutMillis, Callback<?> callback, Consumer<OperationStatus> onStarted) {
-        callForStatus(start, timeoutMillis, forwardFailure(callback, status -> {
+            OperationChange start,
+            boolean writesGraph,
+            long timeoutMillis,
+            Callback<?> callback,
+            Consumer<OperationStatus> onStarted) {
+        OperationRequest request = writesGraph ? new OperationRequest.Fenced(callback.getImportId(), start) : start;
+        callForStatus(request, timeoutMillis, forwardFailure(callback, status -> {
             if (status.isPresent()) {
                 onStarted.accept(status.get());
             } else {

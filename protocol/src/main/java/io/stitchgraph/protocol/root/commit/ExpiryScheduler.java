@@ -43,8 +43,8 @@ final class ExpiryScheduler {
         this.operations = operations;
     }
 
-    /** Called about twice a second. */
-    void startDueWork() {
+    /** Called about twice a second. mayRemove is false while a step of an import is in flight. */
+    void startDueWork(boolean mayRemove) {
         OptionalLong nowMillis = times.getEpochMillis();
         if (nowMillis.isEmpty() || queuedPeriodCount > state.getPeriodVersions().size()) {
             return;
@@ -64,7 +64,9 @@ final class ExpiryScheduler {
             queuedPeriodCount = state.getPeriodVersions().size() + 1;
             commandQueue.accept(new RootCommand.StartPeriod());
         }
-        lifetimeMillis.ifPresent(millis -> expirePeriods(times.findPeriod(nowMillis.getAsLong() - millis)));
+        if (mayRemove) {
+            lifetimeMillis.ifPresent(millis -> expirePeriods(times.findPeriod(nowMillis.getAsLong() - millis)));
+        }
     }
 
     /** The name makes each period's removal happen once, whoever leads. If it fails, the next one takes its edges. */

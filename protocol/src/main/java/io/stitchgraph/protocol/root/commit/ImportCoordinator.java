@@ -9,11 +9,11 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.metadata.VersionGap;
-import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.root.state.RootState;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +30,7 @@ final class ImportCoordinator {
     private final ServerContext context;
     private final RootState state;
     private final Consumer<RootCommand> commandQueue;
+    private final BooleanSupplier hasOtherWriter;
 
     /** The first is being logged. */
     private final SequencedMap<Caller, ImportStep> waiters = new LinkedHashMap<>();
@@ -37,7 +38,13 @@ final class ImportCoordinator {
     private long loggedStepCount = Long.MAX_VALUE;
     private boolean isEmpty;
 
-    ImportCoordinator(ServerContext context, RootState state, Consumer<RootCommand> commandQueue) {
+    /** @param hasOtherWriter whether a restore, a load or a removal is in progress once the queued commands are applied */
+    ImportCoordinator(
+            ServerContext context,
+            RootState state,
+            Consumer<RootCommand> commandQueue,
+            BooleanSupplier hasOtherWriter) {
+        this.hasOtherWriter = hasOtherWriter;
         this.context = context;
         this.state = state;
         this.commandQueue = commandQueue;
@@ -52,6 +59,28 @@ final class ImportCoordinator {
         } else if (waiters.size() == 1) {
             startFirstStep();
         }
+    }
+
+    /** Returns false if a step may change the state before a command that is queued now. */
+    boolean isIdle() {
+        return waiters.isEmpty();
+    }
+
+    /**
+     * Returns true if a write that bypasses the reports may be queued now, and otherwise answers caller. Its gateway has
+     * checked importId too, but any number of steps may have overtaken the call since.
+     */
+    boolean admitWriter(Caller caller, long importId) {
+        ImportState imports = state.getImports();
+        if (!isIdle()) {
+            caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
+            return false;
+        }
+        if (importId == ImportState.NO_IMPORT ? imports.isReadOnly() : importId != imports.importId()) {
+            caller.sendRefusal(CallResponse.Status.FAILED_PRECONDITION, imports.describeWriteRefusal(importId));
+            return false;
+        }
+        return true;
     }
 
     void handleApplied() {
@@ -79,7 +108,7 @@ final class ImportCoordinator {
             ImportState imports = state.getImports();
             boolean isReadOnly =
                     imports.applyStep(step, state.getVersion(), isEmpty).isReadOnly();
-            if (isReadOnly && !imports.isReadOnly() && hasOtherWriter()) {
+            if (isReadOnly && !imports.isReadOnly() && hasOtherWriter.getAsBoolean()) {
                 finishFirstStep("this cluster has a restore, a bulk load or a removal in progress");
                 return;
             }
@@ -91,14 +120,6 @@ final class ImportCoordinator {
                         VersionGap.createAfter(VersionGap.NOTHING_LOST, state.getVersion(), context.platform())));
             }
         });
-    }
-
-    private boolean hasOtherWriter() {
-        return state.getMetadata().restore() != null
-                || state.getOperations().records().stream()
-                        .anyMatch(record -> !record.isEnded()
-                                && (record.getKind() == OperationKind.LOAD
-                                        || record.getKind() == OperationKind.REMOVAL));
     }
 
     private void finishFirstStep(String refusal) {

@@ -60,6 +60,11 @@ final class RestoreCoordinator {
         }
     }
 
+    /** Returns true if a restore is in progress, or its beginning is logged and not yet applied. */
+    boolean hasRestore() {
+        return queuedRestore != null || state.getMetadata().restore() != null;
+    }
+
     void answerAppliedSteps() {
         if (waiters.isEmpty()) {
             return;

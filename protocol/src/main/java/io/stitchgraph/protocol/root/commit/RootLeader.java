@@ -6,6 +6,7 @@ import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
+import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Publisher;
@@ -20,6 +21,7 @@ import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.VersionGap;
+import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.RemovalTable;
 import io.stitchgraph.protocol.placement.Placement;
@@ -70,7 +72,6 @@ public final class RootLeader {
         versions = new VersionPublisher(context, state, publisher, term);
         placements = new PlacementChanger(context, state, appender);
         restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
-        imports = new ImportCoordinator(context, state, appender::enqueueCommand);
         stages = new StageCoordinator(context, state, appender::enqueueCommand, versions::requestShipping);
         operations = new OperationLeader(
                 context,
@@ -78,6 +79,8 @@ public final class RootLeader {
                 state::getRemovals,
                 state::getSettings,
                 change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
+        imports = new ImportCoordinator(
+                context, state, appender::enqueueCommand, () -> restores.hasRestore() || operations.hasWriter());
         expiries = new ExpiryScheduler(state, times, this::enqueueCommand, operations);
         retentionScheduler = new RetentionScheduler(state, times, operations);
         retentions = new RetentionCoordinator(context, state, stages, operations);
@@ -206,7 +209,9 @@ public final class RootLeader {
     }
 
     public void changeRestore(Caller caller, RestoreStep step) {
-        restores.handleStep(caller, step);
+        if (imports.admitWriter(caller, ImportState.NO_IMPORT)) {
+            restores.handleStep(caller, step);
+        }
     }
 
     public void handleImportRequest(Caller caller, ImportRequest request) {
@@ -219,6 +224,10 @@ public final class RootLeader {
                     0,
                     Bytes.wrap(new ByteWriter()
                             .writeList(state.getRemovals().selectCandidates(id), RemovalTable.Pending::encode)));
+        } else if (request instanceof OperationRequest.Fenced(long importId, OperationChange change)) {
+            if (imports.admitWriter(caller, importId)) {
+                operations.handleCall(caller, change);
+            }
         } else {
             operations.handleCall(caller, request);
         }
@@ -272,7 +281,7 @@ public final class RootLeader {
         }
         retentions.superviseRetentions();
         operations.superviseOperations();
-        expiries.startDueWork();
+        expiries.startDueWork(imports.isIdle());
         retentionScheduler.startDueRetention();
         maintenance.runAligned(MAINTENANCE_NANOS);
     }

@@ -145,6 +145,10 @@ final class EntryStitcher {
     }
 
     private void applyOperationChange(OperationChange change) {
+        if (change instanceof OperationChange.RecordStandby(String clusterId, long standbyVersion)) {
+            removals = removals.withRetention(removals.retention().withStandby(clusterId, standbyVersion));
+            return;
+        }
         OperationRecord failed = change instanceof OperationChange.Fail fail ? operations.findRecord(fail.id()) : null;
         if (failed != null && removals.retention().hasStarted(failed)) {
             return;
@@ -199,7 +203,7 @@ final class EntryStitcher {
     /** A change of the blocks is an operation that ends in a version of its own. A repeat changes nothing. */
     private void applyBlockChange(OperationChange.ChangeBlocks request) {
         if (operations.findByName(request.definition()) == null
-                && (request.change().blocks() || blocks.isCoveredBy(request.change()))) {
+                && (request.change().blocks() ? areNodesAbsent(request) : blocks.isCoveredBy(request.change()))) {
             BlockChange change = blocks.selectEffective(request.change());
             blocks = blocks.withChange(++version, change);
             imports = imports.recordWrite();
@@ -207,6 +211,15 @@ final class EntryStitcher {
                     request.definition(),
                     new OperationResult(version, Map.of("nodeCount", (long) change.countHashes()), List.of()));
         }
+    }
+
+    private boolean areNodesAbsent(OperationChange.ChangeBlocks request) {
+        long absentVersion = request.definition().version();
+        BlockList added = BlockList.EMPTY.withChange(version + 1, blocks.selectEffective(request.change()));
+        return absentVersion == 0
+                || added.isEmpty()
+                || (absentVersion <= version
+                        && stitcher.proveNoNewKey(absentVersion, key -> added.containsKey(key, blockHasher)));
     }
 
     /** Advances the version past each gap, each step of a restore, each start of a period and each change of the blocks. */

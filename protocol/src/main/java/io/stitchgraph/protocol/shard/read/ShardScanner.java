@@ -288,7 +288,7 @@ public final class ShardScanner {
                 case ALL_NODES ->
                     sendSlice(
                             caller,
-                            index.listNodes(scan.version(), scan.position(), scan.limit()),
+                            index.listNodes(scan.getAfterVersion(), scan.version(), scan.position(), scan.limit()),
                             LabeledNode::encode);
                 case BARE_NODES ->
                     new BareNodeScan(
