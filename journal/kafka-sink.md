@@ -44,3 +44,10 @@ The client's own rate varied from 134,000 to 305,000 edges a second, so the rati
 
 Two planted defects fail the tests: a `preCommit` that does not wait loses edges in `SinkWorkerIT`, and a repeat with a fresh version fails three cases of `BanRedeliveryIT`.
 Three cases of `SinkWorkerIT` also passed once with a worker of Kafka 3.9.2. The minimum of 3.6 follows from the API that the sink uses, and was not run.
+
+## The stalls of the benchmark
+
+Two of five runs stalled. Kafka 4.1.2 alone shows such a stall, with no sink and no cluster: a loop created a topic of two partitions and sent 3,000 records at once, and on a busy machine 5 of 70 topics stalled.
+The broker logged `OutOfOrderSequenceException` for sequence number 0. A partition that is still being created refuses the first batch, accepts the next one in flight, and then refuses the first until the producer's
+delivery timeout of 120 s (KAFKA-15591). That fits the stall with no connector running, and the broker's errors on the input topic in another run; the logs of those runs were not examined again.
+With one request in flight, the test's producer filled 500 topics without a stall. The sink cannot hit this, because it writes one record to its progress topic and then waits for the commit.

@@ -68,8 +68,12 @@ final class KafkaBroker implements AutoCloseable {
                 .awaitSuccess();
         process = new ChildProcess(ChildProcess.TEST_JAVA_HOME, logFile, options, "kafka.Kafka", configFile);
         admin = Admin.create(Map.of("bootstrap.servers", address));
+        // A new partition may refuse the first batch and accept the second, after which it refuses the first for good
+        // (KAFKA-15591).
         producer = new KafkaProducer<>(
-                Map.of("bootstrap.servers", address), new StringSerializer(), new StringSerializer());
+                Map.of("bootstrap.servers", address, "max.in.flight.requests.per.connection", 1),
+                new StringSerializer(),
+                new StringSerializer());
     }
 
     void createTopic(String topic, int partitionCount) throws Exception {
