@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,7 +48,7 @@ public final class BulkLoad {
     private final Map<Integer, RequestWindow> windowsByShard = new ConcurrentHashMap<>();
 
     private final AtomicLong acknowledgedCount = new AtomicLong();
-    private final AtomicLong skippedCount = new AtomicLong();
+    private final Queue<AtomicLong> skippedCounts = new ConcurrentLinkedQueue<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Map<Long, Long> receipts = new ConcurrentHashMap<>();
     private final AtomicLong pendingBatchCount = new AtomicLong();
@@ -85,7 +87,7 @@ public final class BulkLoad {
 
     /** Returns how many of the acknowledged edges name a blocked node, and so are not stored. */
     public long getSkippedCount() {
-        return skippedCount.get();
+        return skippedCounts.stream().mapToLong(AtomicLong::get).sum();
     }
 
     /**
@@ -112,7 +114,7 @@ public final class BulkLoad {
 
     /** Keeps the load from failing as silent while this loader has nothing to send. It does not block or throw. */
     public CompletableFuture<Long> sendHeartbeat() {
-        return client.stageEdges(getOperationId(), new byte[0], null, false, skippedCount)
+        return client.stageEdges(getOperationId(), new byte[0], null, false, new AtomicLong())
                 .thenApply(noReceipts -> 0L);
     }
 
@@ -210,8 +212,11 @@ public final class BulkLoad {
         private final byte[] edge = new byte[MAX_EDGE_BYTES];
         private final List<CompletableFuture<Map<Long, Long>>> requests = new ArrayList<>();
 
+        private final AtomicLong writerSkippedCount = new AtomicLong();
+
         private Writer(boolean allowPlaceholders) {
             this.allowPlaceholders = allowPlaceholders;
+            skippedCounts.add(writerSkippedCount);
         }
 
         /** Blocks while too many batches are unacknowledged. The servers validate the edge when its batch arrives. */
@@ -240,6 +245,11 @@ public final class BulkLoad {
             batch.length += length;
         }
 
+        /** Like {@link BulkLoad#getSkippedCount}, for the edges of this writer. */
+        public long getSkippedCount() {
+            return writerSkippedCount.get();
+        }
+
         /** Returns when every edge of this writer is durable. */
         public void flush() {
             for (Batch batch : batches) {
@@ -262,8 +272,8 @@ public final class BulkLoad {
             batch.edgeCount = 0;
             requests.removeIf(CompletableFuture::isDone);
             requests.add(batch.window
-                    .sendRequest(() -> gate.sendBatch(() ->
-                            client.stageEdges(getOperationId(), body, routingKey, allowPlaceholders, skippedCount)))
+                    .sendRequest(() -> gate.sendBatch(() -> client.stageEdges(
+                            getOperationId(), body, routingKey, allowPlaceholders, writerSkippedCount)))
                     .whenComplete((batchReceipts, error) -> {
                         if (error == null) {
                             addReceipts(batchReceipts);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class EdgeWriter implements AutoCloseable {
     private static final int MAX_EDGES_PER_REQUEST = 10_000;
 
-    private final Function<List<Edge>, CompletableFuture<Long>> sender;
+    private final Function<List<Edge>, CompletableFuture<EdgeWriteResult>> sender;
     private final AtomicLong skippedCount = new AtomicLong();
     private final int maxBatchSize;
     private final int maxConcurrentRequests;
@@ -39,6 +39,7 @@ public final class EdgeWriter implements AutoCloseable {
 
     private long version;
     private LongConsumer versionListener = ignored -> {};
+    private LongConsumer skipListener = ignored -> {};
     private boolean isClosed;
     private @Nullable RuntimeException failure;
 
@@ -51,10 +52,7 @@ public final class EdgeWriter implements AutoCloseable {
                     "maxBatchSize=" + maxBatchSize + " must be from 1 to " + MAX_EDGES_PER_REQUEST);
         }
         ClientOptions.requirePositive("maxConcurrentRequests", maxConcurrentRequests);
-        this.sender = edges -> sender.apply(edges).thenApply(result -> {
-            skippedCount.addAndGet(result.skippedEdges().size());
-            return result.version();
-        });
+        this.sender = sender;
         this.maxBatchSize = maxBatchSize;
         this.maxConcurrentRequests = maxConcurrentRequests;
     }
@@ -92,6 +90,11 @@ public final class EdgeWriter implements AutoCloseable {
         versionListener = Objects.requireNonNull(listener, "listener");
     }
 
+    /** Like {@link #setVersionListener}, for the index among the written edges of each one that names a blocked node. */
+    public synchronized void setSkipListener(LongConsumer listener) {
+        skipListener = Objects.requireNonNull(listener, "listener");
+    }
+
     /** Flushes and rejects further edges. It does not close the client. */
     @Override
     public synchronized void close() {
@@ -113,16 +116,18 @@ public final class EdgeWriter implements AutoCloseable {
         batch = new ArrayList<>();
         sentCount += edges.size();
         unacknowledgedOffsets.add(offset);
-        sender.apply(edges)
-                .whenComplete((resultVersion, error) -> handleResult(offset, edges.size(), resultVersion, error));
+        sender.apply(edges).whenComplete((result, error) -> handleResult(offset, edges.size(), result, error));
         notifyAll();
     }
 
-    private synchronized void handleResult(long offset, int edgeCount, Long resultVersion, @Nullable Throwable error) {
+    private synchronized void handleResult(
+            long offset, int edgeCount, EdgeWriteResult result, @Nullable Throwable error) {
         if (error == null) {
-            versionListener.accept(resultVersion);
+            skippedCount.addAndGet(result.skippedEdges().size());
+            result.skippedEdges().forEach(index -> skipListener.accept(offset + index));
+            versionListener.accept(result.version());
             unacknowledgedOffsets.remove(offset);
-            version = Math.max(version, resultVersion);
+            version = Math.max(version, result.version());
             sendBatchIfDue();
         } else {
             Throwable cause = error instanceof CompletionException ? error.getCause() : error;

@@ -296,14 +296,13 @@ public final class ImportCommand implements Callable<Integer> {
             var sink = new RecordSink(input, writer, getErrorWriter(), maxBadRowCount);
             ClusterWriter.Result result;
             BulkLoad load;
+            BulkImport upload;
             try {
                 load = BulkStarter.startPart(client, part, concurrency, inputFiles, checkpoint);
                 writer.verifyWrites(); // Every history that has the load then has the beginning of the restore.
-                writer.observeVersion(new BulkImport(client, load, part.number(), checkpoint, writer, getErrorWriter())
-                        .loadEdges(
-                                plan,
-                                sink,
-                                command.commandLine().getParseResult().hasMatchedOption("--max-bad-rows")));
+                upload = new BulkImport(client, load, part.number(), checkpoint, writer, getErrorWriter());
+                writer.observeVersion(upload.loadEdges(
+                        plan, sink, command.commandLine().getParseResult().hasMatchedOption("--max-bad-rows")));
                 result = writer.finishImport(sink);
             } catch (StitchgraphException e) {
                 writer.verifyAfterFailure(e);
@@ -320,7 +319,7 @@ public final class ImportCommand implements Callable<Integer> {
                     sink,
                     result,
                     writer,
-                    load.getSkippedCount(),
+                    upload.getBlockedEdgeCount(),
                     () -> createUndoAdvice(sink).printForLoad(load.getOperationId(), part.partCount()));
             return sink;
         }
@@ -385,7 +384,7 @@ public final class ImportCommand implements Callable<Integer> {
                     sink,
                     result,
                     writer,
-                    0,
+                    resumableWriter == null ? 0 : resumableWriter.getEarlierBlockedCount(),
                     () -> createUndoAdvice(sink)
                             .printForVersions(
                                     startVersion + 1,
@@ -498,10 +497,10 @@ public final class ImportCommand implements Callable<Integer> {
             RecordSink sink,
             ClusterWriter.Result result,
             ClusterWriter writer,
-            long skippedLoadEdgeCount,
+            long otherBlockedEdgeCount,
             Runnable printUndo) {
         ImportReport report = createReport(sink, result);
-        long blockedEdgeCount = writer.getSkippedEdgeCount() + skippedLoadEdgeCount;
+        long blockedEdgeCount = writer.getSkippedEdgeCount() + otherBlockedEdgeCount;
         report.printSummary(
                 "imported", isJson, blockedEdgeCount, writer.getBlockedNodes().size());
         report.printSkippedNodes();

@@ -165,6 +165,47 @@ class RemovalClusterIT extends RestoreTestBase {
                 .startsWith("imported 0 edges and 1 ban ");
     }
 
+    /** A resumed import looks up a sample of the earlier edges, of which every second one is absent here. */
+    @Test
+    void resumedImportCountsBlockedEdgesOfEarlierRun() throws Exception {
+        runSuccessfully(cluster, "remove", "nodes", JUNK, "--block", "--yes");
+        List<String> rows = IntStream.range(0, 25_000)
+                .mapToObj(index -> "account:" + index + "," + (index % 2 == 0 ? JUNK : "card:1"))
+                .toList();
+        String checkpoint = "--checkpoint=" + directory.resolve("checkpoint");
+        String badFile = writeFile(
+                Stream.concat(rows.stream(), Stream.of("account:1,null")).toList());
+        assertThat(runImport(checkpoint, "--stream", "--max-bad-rows=0", badFile)
+                        .exitCode())
+                .isOne();
+
+        var result = runSuccessfully(cluster, "import", checkpoint, writeFile(rows));
+
+        assertThat(result.error()).contains("resuming after 20,000 edges", "skipped 12,500 edges");
+        assertThat(result.output()).startsWith("imported 12,500 edges ");
+    }
+
+    @Test
+    void resumedBulkLoadCountsEdgesOfNodesThatWereBlockedBeforeAndDuringIt() throws Exception {
+        runSuccessfully(cluster, "remove", "nodes", JUNK, "--block", "--yes");
+        String edges = writeFile(
+                List.of("account:1,card:1", "account:1," + JUNK, "account:2,card:late", "account:3,card:late"));
+        String checkpoint = "--checkpoint=" + directory.resolve("checkpoint");
+        try (var proxy = new InterceptingProxy(
+                cluster.getUrls().getFirst(), path -> !path.endsWith("/finish-part"), 403, "PERMISSION_DENIED")) {
+            assertThat(ClusterCommands.runCommand(
+                                    proxy.getUrl(), "import", "--no-discovery", "--bulk", checkpoint, edges)
+                            .exitCode())
+                    .isOne();
+        }
+        runSuccessfully(cluster, "remove", "nodes", "card:late", "--block", "--yes");
+
+        var result = runSuccessfully(cluster, "import", "--bulk", checkpoint, edges);
+
+        assertThat(result.error()).contains("resumes after 4 edges", "skipped 3 edges");
+        assertThat(result.output()).startsWith("imported 1 edge ");
+    }
+
     @Test
     void skipsBlockedNodesInImportsAndBans() throws Exception {
         runSuccessfully(cluster, "remove", "nodes", JUNK, "--block", "--yes");

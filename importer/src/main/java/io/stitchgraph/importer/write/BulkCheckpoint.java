@@ -28,6 +28,7 @@ public final class BulkCheckpoint {
 
     private static final String SOURCE = "source=([0-9]{1,9}) edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})\n";
     private static final String SENT = "sent=([0-9]{1,9}) edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})\n";
+    private static final String BLOCKED = "blockedCount=([0-9]{1,18})\n";
     private static final String RECEIPT = "receipt=([0-9]{1,18}) count=([0-9]{1,18})\n";
     private static final Pattern HEADER_PATTERN = Pattern.compile(HEADER + "[12] name=(\\S+) operationId=(\\S*)\n");
     private static final int MAX_FILE_BYTES = 64 << 20;
@@ -40,6 +41,9 @@ public final class BulkCheckpoint {
     private final Map<Long, Long> receipts = new TreeMap<>();
     private String defaultName = "import-" + UUID.randomUUID();
     private String operationId = "";
+
+    /** The edges of the prefixes that the cluster has skipped for a blocked node. */
+    private long blockedCount;
 
     /** Reads file if it exists, and otherwise creates it. Without a file nothing is saved. */
     public BulkCheckpoint(@Nullable Path file) throws IOException {
@@ -66,6 +70,7 @@ public final class BulkCheckpoint {
             prefixes.clear();
             sentPrefixes.clear();
             receipts.clear();
+            blockedCount = 0;
             saveFile();
         }
         return prefixes.values().stream().mapToLong(Prefix::edgeCount).sum();
@@ -89,8 +94,13 @@ public final class BulkCheckpoint {
         return Map.copyOf(receipts);
     }
 
-    /** newReceipts must include those of every batch of prefix. */
-    synchronized void savePrefix(int sourceIndex, Prefix prefix, Map<Long, Long> newReceipts) {
+    synchronized long getBlockedCount() {
+        return blockedCount;
+    }
+
+    /** newReceipts must include those of every batch of prefix. addedBlockedCount is for the edges that prefix adds. */
+    synchronized void savePrefix(int sourceIndex, Prefix prefix, Map<Long, Long> newReceipts, long addedBlockedCount) {
+        blockedCount += addedBlockedCount;
         newReceipts.forEach((id, count) -> receipts.merge(id, count, Math::max));
         prefixes.put(sourceIndex, prefix);
         sentPrefixes
@@ -122,6 +132,8 @@ public final class BulkCheckpoint {
         }
         defaultName = header.group(1);
         operationId = header.group(2);
+        Matcher blocked = Pattern.compile(BLOCKED).matcher(text);
+        blockedCount = blocked.find() ? Long.parseLong(blocked.group(1)) : 0;
         for (Matcher source = Pattern.compile(SOURCE).matcher(text); source.find(); ) {
             prefixes.put(Integer.valueOf(source.group(1)), parsePrefix(source));
         }
@@ -158,6 +170,9 @@ public final class BulkCheckpoint {
         prefixes.forEach((index, prefix) -> text.append(formatPrefix("source", index, prefix)));
         sentPrefixes.forEach((index, sent) -> sent.forEach(prefix -> text.append(formatPrefix("sent", index, prefix))));
         receipts.forEach((id, count) -> text.append("receipt=" + id + " count=" + count + "\n"));
+        if (blockedCount > 0) {
+            text.append("blockedCount=" + blockedCount + "\n");
+        }
         try {
             Checkpoint.replaceFile(file, text.toString());
         } catch (IOException e) {

@@ -58,6 +58,7 @@ public final class BulkImport {
 
     private final AtomicLong readBytes = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private long blockedEdgeCount;
 
     public BulkImport(
             StitchgraphClient client,
@@ -84,6 +85,7 @@ public final class BulkImport {
         checkNotFailed(load.getInitialStatus());
         long skippedCount = checkpoint.bindOperation(load.getOperationId());
         load.addReceipts(checkpoint.getReceipts());
+        long earlierBlockedCount = checkpoint.getBlockedCount();
         errorWriter.println("operation " + load.getOperationId()
                 + (isPartFinished
                         ? " has this part's edges already"
@@ -111,9 +113,17 @@ public final class BulkImport {
         }
         OperationStatus end = client.awaitOperation(load.getOperationId(), progressListener);
         checkNotFailed(end);
+        // The cluster does not know which part has uploaded an edge, so the first part reports those of all.
+        long excludedCount = partNumber == 1 ? end.counts().getOrDefault("skippedEdgeCount", 0L) : 0;
+        blockedEdgeCount = Math.min(sink.getEdgeCount(), earlierBlockedCount + load.getSkippedCount() + excludedCount);
         clusterWriter.pinBasedOnVersion(
                 Objects.requireNonNull(end.finishVersions().get(partNumber)));
         return Objects.requireNonNull(end.version());
+    }
+
+    /** Returns how many edges the load has not stored, because they name a blocked node. It follows {@link #loadEdges}. */
+    public long getBlockedEdgeCount() {
+        return blockedEdgeCount;
     }
 
     /** Returns a hash of everything that the part writes. */
@@ -296,6 +306,15 @@ public final class BulkImport {
         final BulkLoad.Writer plain = load.createWriter(false);
         final BulkLoad.Writer export = load.createWriter(true);
 
+        private long takenSkippedCount;
+
+        /** Returns the edges with a blocked node that were acknowledged since the last call. */
+        long takeSkippedCount() {
+            long previousCount = takenSkippedCount;
+            takenSkippedCount = plain.getSkippedCount() + export.getSkippedCount();
+            return takenSkippedCount - previousCount;
+        }
+
         void flushEdges() {
             plain.flush();
             export.flush();
@@ -408,7 +427,11 @@ public final class BulkImport {
             if (checkpoint.isEnabled() && edgeCount > skipped.edgeCount() && !isPartFinished) {
                 recordBufferedWrites();
                 writers.get().flushEdges();
-                checkpoint.savePrefix(sourceIndex, new BulkCheckpoint.Prefix(edgeCount, digest), load.getReceipts());
+                checkpoint.savePrefix(
+                        sourceIndex,
+                        new BulkCheckpoint.Prefix(edgeCount, digest),
+                        load.getReceipts(),
+                        writers.get().takeSkippedCount());
             }
             savedNanos = System.nanoTime();
         }

@@ -24,24 +24,26 @@ import org.jspecify.annotations.Nullable;
  * @param restoreId the restore that those edges are part of; format 1 has none
  * @param version a version that contains those edges; 0 before format 3
  * @param startVersion the version at which the first run began; null before format 3, and if no run has begun
+ * @param blockedCount how many of those edges the cluster has skipped for a blocked node
  */
 public record Checkpoint(
         long edgeCount,
         long digest,
         long restoreId,
         long version,
-        @Nullable Long startVersion) {
+        @Nullable Long startVersion,
+        long blockedCount) {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final String PREFIX = "stitchgraph-import-checkpoint format=";
     private static final Pattern PATTERN = Pattern.compile(PREFIX
             + "[123] edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})(?: restoreId=([0-9]{1,18}))?(?: version=([0-9]{1,18}))?"
-            + "(?: startVersion=([0-9]{1,18}))?\n");
+            + "(?: startVersion=([0-9]{1,18}))?(?: blockedCount=([0-9]{1,18}))?\n");
     private static final int MAX_FILE_BYTES = 256;
 
     /** Returns the file's checkpoint, or that of no edges if the file does not exist. */
     public static Checkpoint read(Path file) throws IOException {
         if (Files.notExists(file)) {
-            return new Checkpoint(0, 0, RestoreSession.NO_RESTORE, 0, null);
+            return new Checkpoint(0, 0, RestoreSession.NO_RESTORE, 0, null, 0);
         }
         try (InputStream stream = Files.newInputStream(file)) {
             Matcher matcher = PATTERN.matcher(new String(stream.readNBytes(MAX_FILE_BYTES), StandardCharsets.US_ASCII));
@@ -53,7 +55,8 @@ public record Checkpoint(
                     HexFormat.fromHexDigitsToLong(matcher.group(2)),
                     matcher.group(3) == null ? RestoreSession.NO_RESTORE : Long.parseLong(matcher.group(3)),
                     matcher.group(4) == null ? 0 : Long.parseLong(matcher.group(4)),
-                    matcher.group(5) == null ? null : Long.valueOf(matcher.group(5)));
+                    matcher.group(5) == null ? null : Long.valueOf(matcher.group(5)),
+                    matcher.group(6) == null ? 0 : Long.parseLong(matcher.group(6)));
         }
     }
 
@@ -65,12 +68,12 @@ public record Checkpoint(
                 HASHER.hashCharsToLong(edge.type()));
     }
 
-    Checkpoint withVersion(long newVersion) {
-        return new Checkpoint(edgeCount, digest, restoreId, newVersion, startVersion);
+    Checkpoint withResult(long newVersion, long newBlockedCount) {
+        return new Checkpoint(edgeCount, digest, restoreId, newVersion, startVersion, newBlockedCount);
     }
 
     public Checkpoint withStartVersion(long newStartVersion) {
-        return new Checkpoint(edgeCount, digest, restoreId, version, newStartVersion);
+        return new Checkpoint(edgeCount, digest, restoreId, version, newStartVersion, blockedCount);
     }
 
     public void write(Path file) throws IOException {
@@ -78,13 +81,14 @@ public record Checkpoint(
                 file,
                 String.format(
                         Locale.ROOT,
-                        "%s3 edgeCount=%d digest=%016x restoreId=%d version=%d%s\n",
+                        "%s3 edgeCount=%d digest=%016x restoreId=%d version=%d%s%s\n",
                         PREFIX,
                         edgeCount,
                         digest,
                         restoreId,
                         version,
-                        startVersion == null ? "" : " startVersion=" + startVersion));
+                        startVersion == null ? "" : " startVersion=" + startVersion,
+                        blockedCount == 0 ? "" : " blockedCount=" + blockedCount));
     }
 
     public static Path getTemporaryFile(Path file) {

@@ -14,6 +14,7 @@ import io.stitchgraph.importer.record.RecordSink;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,10 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     private final BanWriter banWriter;
     private final PrintWriter errorWriter;
     private EdgeWriter writer;
+
+    /** The edges that the other writer had sent before writer took over. */
+    private volatile long otherWriterEdgeCount;
+
     private boolean isInsideExport;
     private long version;
     private long edgeVersion;
@@ -96,6 +101,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         acknowledgedVersions.verifyEarlierRanges();
         if (!nextWriter.equals(writer)) {
             flush(); // The acknowledged edges must stay a prefix of the input.
+            otherWriterEdgeCount = writer.getAcknowledgedCount();
             writer = nextWriter;
         }
         writer.write(edge);
@@ -134,6 +140,12 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     /** Returns N such that the first N edges are acknowledged. Any thread may call it. */
     public long getAcknowledgedCount() {
         return plainWriter.getAcknowledgedCount() + exportWriter.getAcknowledgedCount();
+    }
+
+    /** listener gets, on any thread, the index of each edge that names a blocked node, before that edge counts as acknowledged. */
+    void setSkipListener(LongConsumer listener) {
+        plainWriter.setSkipListener(index -> listener.accept(otherWriterEdgeCount + index));
+        exportWriter.setSkipListener(index -> listener.accept(otherWriterEdgeCount + index));
     }
 
     @Nullable

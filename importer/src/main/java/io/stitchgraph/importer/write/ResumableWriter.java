@@ -5,6 +5,8 @@ import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,7 +25,11 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
     /** Checkpoints whose edges were sent and may not be acknowledged yet. The writer's backpressure bounds it. */
     private final ArrayDeque<Checkpoint> pendingCheckpoints = new ArrayDeque<>();
 
+    /** The indexes in the input of the edges with a blocked node that acknowledged does not count yet. */
+    private final Queue<Long> blockedIndexes = new PriorityBlockingQueue<>();
+
     private Checkpoint acknowledged;
+    private long missingSampleCount;
     private long edgeCount;
     private long digest;
     private long lastSaveNanos = System.nanoTime();
@@ -39,11 +45,17 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
             this.start = stored;
         }
         this.acknowledged = start;
+        writer.setSkipListener(index -> blockedIndexes.add(stored.edgeCount() + index));
         start.write(file);
     }
 
     public long getSkippedCount() {
         return start.edgeCount();
+    }
+
+    /** Returns how many edges of earlier runs the cluster has not stored, because they name a blocked node. */
+    public long getEarlierBlockedCount() {
+        return start.blockedCount();
     }
 
     @Override
@@ -66,7 +78,7 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
         writer.acceptEdge(edge);
         if (edgeCount % EDGES_PER_CHECKPOINT == 0) {
             pendingCheckpoints.add(
-                    new Checkpoint(edgeCount, digest, writer.getSession().getRestoreId(), 0, start.startVersion()));
+                    new Checkpoint(edgeCount, digest, writer.getSession().getRestoreId(), 0, start.startVersion(), 0));
             advanceAcknowledged();
             if (System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL_NANOS) {
                 saveCheckpoint();
@@ -93,7 +105,13 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
         while (version != null
                 && !pendingCheckpoints.isEmpty()
                 && pendingCheckpoints.element().edgeCount() <= acknowledgedCount) {
-            acknowledged = pendingCheckpoints.remove().withVersion(version);
+            Checkpoint next = pendingCheckpoints.remove();
+            long blockedCount = acknowledged.blockedCount();
+            while (!blockedIndexes.isEmpty() && blockedIndexes.element() < next.edgeCount()) {
+                blockedIndexes.remove();
+                blockedCount++;
+            }
+            acknowledged = next.withResult(version, blockedCount);
         }
     }
 
@@ -102,7 +120,9 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
         if (remainingCount == 0 && digest != start.digest()) {
             throw createMismatchError("the input or the options have changed");
         }
-        if (remainingCount % Math.ceilDiv(start.edgeCount(), MAX_SAMPLE_COUNT) == 0 && !isStored(edge)) {
+        if (remainingCount % Math.ceilDiv(start.edgeCount(), MAX_SAMPLE_COUNT) == 0
+                && !isStored(edge)
+                && ++missingSampleCount > countExcusedSamples()) {
             throw createMismatchError("edge " + edgeCount + " of the input is not in this cluster");
         }
         if (remainingCount == 0 && start.version() > 0 && !writer.hasVersion(start.version())) {
@@ -110,6 +130,14 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
         } else if (remainingCount == 0) {
             writer.observeVersion(start.version());
         }
+    }
+
+    /** An edge with a blocked node is absent. The checkpoint's version then still shows that this is the right cluster. */
+    private long countExcusedSamples() {
+        return start.restoreId() == RestoreSession.NO_RESTORE
+                        && writer.getSession().getRestoreId() == RestoreSession.NO_RESTORE
+                ? start.blockedCount()
+                : 0;
     }
 
     /** A restore refuses reads, but its id shows that the edges went to this cluster. */

@@ -56,6 +56,7 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
 
     private @Nullable Job job;
     private Map<String, Long> usage = Map.of();
+    private long stagedEdgeCount;
     private long edgeCount;
     private long nodeCount;
     private long stageId;
@@ -103,6 +104,9 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
             Map<String, Long> counts = new TreeMap<>(usage);
             counts.putAll(
                     Map.of("edgeCount", edgeCount, "nodeCount", nodeCount, "newNodeCount", changes.nodeCountChange()));
+            if (stagedEdgeCount > edgeCount) {
+                counts.put("skippedEdgeCount", stagedEdgeCount - edgeCount);
+            }
             next.accept(new StageRequest.Switch(stageId, version, listChunkCounts(results), changes, counts));
         });
     }
@@ -136,6 +140,7 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
                 edgeCount += result.readVarint();
                 nodeCount += result.readVarint();
             }
+            stagedEdgeCount = excludedKeys.isEmpty() ? edgeCount : stagedEdgeCount;
             attempt.readFreshVersion(this::findKeys);
         });
     }
