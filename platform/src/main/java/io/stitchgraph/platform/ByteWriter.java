@@ -13,6 +13,8 @@ public final class ByteWriter {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MAX_VARINT_BYTES = 10;
+    private static final int MAX_RETAINED_BYTES = 64 << 10;
+    private static final byte[] NO_BYTES = {};
 
     private byte[] array;
     private int length;
@@ -48,6 +50,19 @@ public final class ByteWriter {
         return Arrays.copyOf(array, length);
     }
 
+    /**
+     * Returns the content, and leaves this writer empty. An array that the content fills is returned without a copy. Any
+     * other serves the next content, unless it is larger than 64 KiB.
+     */
+    public byte[] takeBytes() {
+        byte[] content = length == array.length ? array : toByteArray();
+        if (length == array.length || array.length > MAX_RETAINED_BYTES) {
+            array = NO_BYTES;
+        }
+        length = 0;
+        return content;
+    }
+
     public ByteWriter writeByte(int value) {
         reserve(1);
         array[length++] = (byte) value;
@@ -73,9 +88,15 @@ public final class ByteWriter {
     }
 
     public ByteWriter writeVarint(long value) {
-        reserve(MAX_VARINT_BYTES);
+        if (MAX_VARINT_BYTES > array.length - length) {
+            reserve(countVarintBytes(value));
+        }
         length = putVarint(array, length, value);
         return this;
+    }
+
+    private static int countVarintBytes(long value) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
     }
 
     /** Writes a varint of up to 10 bytes at offset, and returns the offset after it. */

@@ -23,9 +23,9 @@ import java.util.function.IntFunction;
  * While an expiry is unfinished, it must also mark that with the start of the current period.
  */
 public final class EdgeBatch {
-    private static final int REMOVAL_MARKER = 0;
-    private static final int PERIOD_MARKER = 1;
-    private static final int EXPIRY_MARKER = 2;
+    static final int REMOVAL_MARKER = 0;
+    static final int PERIOD_MARKER = 1;
+    static final int EXPIRY_MARKER = 2;
 
     private EdgeBatch() {}
 
@@ -44,18 +44,9 @@ public final class EdgeBatch {
     public static final class Writer implements Visitor {
         private final ByteWriter output = new ByteWriter();
         /** The records of the last group, whose length is not known yet. */
-        private final ByteWriter records;
+        private final ByteWriter records = new ByteWriter();
 
         private long recordVersion;
-
-        public Writer() {
-            this(64);
-        }
-
-        /** groupCapacity is the expected size of the largest group. */
-        public Writer(int groupCapacity) {
-            records = new ByteWriter(groupCapacity);
-        }
 
         /** Adds the records in a range of array as they are. */
         @Override
@@ -89,7 +80,7 @@ public final class EdgeBatch {
             }
             // The last group is often the only one, so it is copied straight to the result.
             int finishedLength = output.getLength();
-            output.writeVarint(recordVersion).writeVarint(records.getLength());
+            writeGroupHeader(output, recordVersion, records.getLength());
             byte[] batch = Arrays.copyOf(output.getArray(), getLength());
             System.arraycopy(records.getArray(), 0, batch, output.getLength(), records.getLength());
             output.truncate(finishedLength);
@@ -113,12 +104,13 @@ public final class EdgeBatch {
 
         private void writeMarker(long version, int kind) {
             finishGroup();
-            output.writeVarint(version).writeVarint(0).writeByte(kind);
+            EdgeBatch.writeMarker(output, version, kind);
         }
 
         private void finishGroup() {
             if (records.getLength() > 0) {
-                output.writeVarint(recordVersion).writeBytes(records.getArray(), 0, records.getLength());
+                writeGroupHeader(output, recordVersion, records.getLength());
+                output.writeRaw(records.getArray(), 0, records.getLength());
                 records.truncate(0);
             }
         }
@@ -160,6 +152,15 @@ public final class EdgeBatch {
                 }
             }
         });
+    }
+
+    /** length bytes of records must follow, and length must not be 0. */
+    static void writeGroupHeader(ByteWriter output, long version, int length) {
+        output.writeVarint(version).writeVarint(length);
+    }
+
+    static void writeMarker(ByteWriter output, long version, int kind) {
+        output.writeVarint(version).writeVarint(0).writeByte(kind);
     }
 
     static void readBatch(byte[] array, int offset, int length, Visitor visitor) {

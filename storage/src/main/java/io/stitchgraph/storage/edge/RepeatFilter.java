@@ -1,5 +1,6 @@
 package io.stitchgraph.storage.edge;
 
+import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -55,7 +56,7 @@ final class RepeatFilter {
         }
         var copy = new Copy(entries, length);
         EdgeBatch.readBatch(array, offset, length, copy);
-        return copy.output.toByteArray();
+        return copy.output.takeBytes();
     }
 
     private boolean isRepeatOf(long storedVersion, BatchIndex entries, int index) {
@@ -109,41 +110,54 @@ final class RepeatFilter {
     }
 
     private final class Copy implements EdgeBatch.Visitor {
-        final EdgeBatch.Writer output;
+        final ByteWriter output = context.repeatOutput;
         private final BatchIndex entries;
         private int index;
 
         Copy(BatchIndex entries, int batchLength) {
             this.entries = entries;
-            int length = batchLength;
-            for (int repeat = repeatIndexes.nextSetBit(0); repeat >= 0; repeat = repeatIndexes.nextSetBit(repeat + 1)) {
-                length -= entries.getLength(repeat);
-            }
-            output = new EdgeBatch.Writer(length);
+            output.truncate(0);
+            output.reserveBytes(batchLength - countRepeatBytes(0, entries.getCount()));
         }
 
         @Override
         public void addEdges(long version, byte[] array, int offset, int length) {
-            for (; index < entries.getCount() && entries.getOffset(index) < offset + length; index++) {
-                if (!repeatIndexes.get(index)) {
-                    output.addEdges(version, array, entries.getOffset(index), entries.getLength(index));
+            int firstIndex = index;
+            while (index < entries.getCount() && entries.getOffset(index) < offset + length) {
+                index++;
+            }
+            int newLength = length - countRepeatBytes(firstIndex, index);
+            if (newLength > 0) {
+                EdgeBatch.writeGroupHeader(output, version, newLength);
+                for (int entryIndex = firstIndex; entryIndex < index; entryIndex++) {
+                    if (!repeatIndexes.get(entryIndex)) {
+                        output.writeRaw(array, entries.getOffset(entryIndex), entries.getLength(entryIndex));
+                    }
                 }
             }
         }
 
         @Override
         public void markRemoval(long version) {
-            output.markRemoval(version);
+            EdgeBatch.writeMarker(output, version, EdgeBatch.REMOVAL_MARKER);
         }
 
         @Override
         public void markPeriod(long version) {
-            output.markPeriod(version);
+            EdgeBatch.writeMarker(output, version, EdgeBatch.PERIOD_MARKER);
         }
 
         @Override
         public void markExpiry(long periodVersion) {
-            output.markExpiry(periodVersion);
+            EdgeBatch.writeMarker(output, periodVersion, EdgeBatch.EXPIRY_MARKER);
+        }
+
+        private int countRepeatBytes(int fromIndex, int toIndex) {
+            int byteCount = 0;
+            for (int entryIndex = fromIndex; entryIndex < toIndex; entryIndex++) {
+                byteCount += repeatIndexes.get(entryIndex) ? entries.getLength(entryIndex) : 0;
+            }
+            return byteCount;
         }
     }
 }

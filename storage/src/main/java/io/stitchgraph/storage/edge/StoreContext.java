@@ -1,6 +1,7 @@
 package io.stitchgraph.storage.edge;
 
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CacheBudget;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskBudget;
@@ -28,6 +29,9 @@ final class StoreContext {
     final MergeRule mergeRule;
     final MergePolicy mergePolicy;
     final RepeatRate repeatRate = new RepeatRate();
+    /** The buffer of {@link RepeatFilter}. Owned by repeatWorker. */
+    final ByteWriter repeatOutput = new ByteWriter(0);
+
     final Executor readWorker;
     /** Reads the neighborhoods of checks, which must not wait for listings or for large searches. */
     final Executor searchWorker;

@@ -70,6 +70,7 @@ public final class ShardLeader {
     private final RootLink rootLink;
     private final long term;
     private final EntryPipeline pipeline;
+    private final ByteWriter entryWriter = new ByteWriter();
     private final CoalescingTask appendTask;
     private final CoalescingTask reportTask;
     private final CoalescingTask reportTimeout;
@@ -349,8 +350,8 @@ public final class ShardLeader {
             }
         }
         ShippingRecords records = shipping.createRecords(byteCount);
-        long index =
-                replica.appendEntry(ShardEntry.encodeBytes(unloggedAssignments, hasCompleteVersions, batches, records));
+        long index = replica.appendEntry(
+                ShardEntry.encodeBytes(entryWriter, unloggedAssignments, hasCompleteVersions, batches, records));
         if (index == Replica.NOT_APPENDED) {
             appendTask.runWithin(2 * MILLISECOND);
             return;

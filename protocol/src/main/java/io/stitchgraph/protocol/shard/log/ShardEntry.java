@@ -44,14 +44,25 @@ public record ShardEntry(
             boolean hasCompleteVersions,
             List<WriteBatch> batches,
             ShippingRecords shipping) {
+        return encodeBytes(new ByteWriter(0), assignments, hasCompleteVersions, batches, shipping);
+    }
+
+    /** writer is an empty buffer, and is empty again afterwards. */
+    public static byte[] encodeBytes(
+            ByteWriter writer,
+            List<VersionAssignment> assignments,
+            boolean hasCompleteVersions,
+            List<WriteBatch> batches,
+            ShippingRecords shipping) {
         int capacity = 32 + 24 * assignments.size() + shipping.estimateByteCount();
         for (WriteBatch batch : batches) {
             capacity += batch.estimateByteCount();
         }
-        var writer = new ByteWriter(capacity).writeByte(SHIPPING_FORMAT_VERSION).writeBoolean(hasCompleteVersions);
+        writer.reserveBytes(capacity);
+        writer.writeByte(SHIPPING_FORMAT_VERSION).writeBoolean(hasCompleteVersions);
         writer.writeList(assignments, VersionAssignment::encode).writeList(batches, WriteBatch::encode);
         shipping.encode(writer);
-        return writer.toByteArray();
+        return writer.takeBytes();
     }
 
     public static ShardEntry decodeBytes(long index, long term, byte[] bytes) {

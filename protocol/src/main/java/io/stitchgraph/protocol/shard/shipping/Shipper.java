@@ -312,17 +312,20 @@ final class Shipper {
             return;
         }
         int maxBytes = computeShipmentLimit(destination);
-        var edges = new ByteWriter((int) Math.min(outbox.getByteCount(destination.id), maxBytes));
-        Shipment.Watermark end = Shipment.Watermark.NONE;
+        List<EdgeOutbox.Item> items = new ArrayList<>();
+        int byteCount = 0;
         for (EdgeOutbox.Item item : outbox.getItems(destination.id)) {
-            if (edges.getLength() > 0 && edges.getLength() + item.edges().length > maxBytes) {
+            if (byteCount > 0 && byteCount + item.edges().length > maxBytes) {
                 break;
             }
             if (item.entry().index() > destination.confirmedIndex) {
-                edges.writeRaw(item.edges(), 0, item.edges().length);
-                end = item.entry();
+                items.add(item);
+                byteCount += item.edges().length;
             }
         }
+        var edges = new ByteWriter(byteCount);
+        items.forEach(item -> edges.writeRaw(item.edges(), 0, item.edges().length));
+        Shipment.Watermark end = items.getLast().entry();
         long endIndex = end.index();
         destination.isBusy = true;
         context.addCount(Counter.SHIPMENTS, 1);
