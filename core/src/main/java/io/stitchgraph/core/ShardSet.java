@@ -10,6 +10,18 @@ import org.jspecify.annotations.Nullable;
 public final class ShardSet {
     public static final ShardSet EMPTY = new ShardSet(new byte[] {0});
 
+    private static final byte SINGLETON_HEADER = 1 << 1;
+    private static final byte BYTE_BITMAP_HEADER = 1 << 1 | 1;
+    private static final int SINGLETON_COUNT = 128;
+
+    /** The sets with an encoding of two bytes, which are all those of a small cluster: singletons, and then bitmaps. */
+    private static final ShardSet[] SHORT_SETS = IntStream.range(0, SINGLETON_COUNT + 256)
+            .mapToObj(index -> new ShardSet(
+                    index < SINGLETON_COUNT
+                            ? new byte[] {SINGLETON_HEADER, (byte) index}
+                            : new byte[] {BYTE_BITMAP_HEADER, (byte) (index - SINGLETON_COUNT)}))
+            .toArray(ShardSet[]::new);
+
     private final byte[] encoded;
     private volatile @Nullable MutableShardSet members;
 
@@ -35,7 +47,13 @@ public final class ShardSet {
     public static ShardSet decode(ByteReader reader) {
         int offset = reader.getPosition();
         MutableShardSet.skipEncoded(reader);
-        return new ShardSet(Arrays.copyOfRange(reader.getArray(), offset, reader.getPosition()));
+        byte[] array = reader.getArray();
+        if (array[offset] == SINGLETON_HEADER && array[offset + 1] >= 0) {
+            return SHORT_SETS[array[offset + 1]];
+        } else if (array[offset] == BYTE_BITMAP_HEADER) {
+            return SHORT_SETS[SINGLETON_COUNT + Byte.toUnsignedInt(array[offset + 1])];
+        }
+        return new ShardSet(Arrays.copyOfRange(array, offset, reader.getPosition()));
     }
 
     private MutableShardSet decodeMembers() {

@@ -40,6 +40,9 @@ record HistoryBatch(long previousVersion, List<DeltaBlock> blocks, long position
 
     private static final int MAX_DEFLATED_BYTES_PER_BLOCK = 32;
 
+    /** Two varints, or the previous version and the checksum. */
+    private static final int MAX_BLOCK_OVERHEAD_BYTES = 16;
+
     static long countBlockBytes(DeltaBlock block) {
         return block.deltas().length + 1L;
     }
@@ -89,7 +92,11 @@ record HistoryBatch(long previousVersion, List<DeltaBlock> blocks, long position
                 long previousVersion, List<DeltaBlock> blocks, ByteWriter output, long outputPosition) {
             int start = output.getLength();
             long position = outputPosition + start;
-            var payload = new ByteWriter().writeVarint(previousVersion);
+            int capacity = MAX_BLOCK_OVERHEAD_BYTES;
+            for (DeltaBlock block : blocks) {
+                capacity += MAX_BLOCK_OVERHEAD_BYTES + block.deltas().length;
+            }
+            var payload = new ByteWriter(capacity).writeVarint(previousVersion);
             long version = previousVersion;
             for (DeltaBlock block : blocks) {
                 payload.writeVarint(block.version() - version).writeBytes(block.deltas());

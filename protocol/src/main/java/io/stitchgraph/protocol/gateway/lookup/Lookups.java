@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Lookups {
     private static final int MAX_BATCH_ITEMS = 1024;
 
-    private static final int TYPICAL_LABEL_BYTES = 8;
-    private static final int TYPICAL_KEY_BYTES = 32;
-
     /** Receives results. index is the one given with the lookup, and version is the replica's. */
     public interface Listener extends ItemBatch.Owner {
         void handleNode(int index, long label, boolean banned, long version);
@@ -60,9 +57,9 @@ public final class Lookups {
         final LongArrayList labels = new LongArrayList();
         long minVersion;
 
-        Batch(int shardId, boolean isSummary, boolean isLatest, int expectedCount) {
+        Batch(int shardId, boolean isSummary, boolean isLatest, int expectedCount, int itemBytes) {
             super(expectedCount);
-            items = new ByteWriter(expectedCount * (isSummary ? TYPICAL_LABEL_BYTES : TYPICAL_KEY_BYTES));
+            items = new ByteWriter(expectedCount * itemBytes);
             this.shardId = shardId;
             this.isSummary = isSummary;
             this.isLatest = isLatest;
@@ -128,6 +125,9 @@ public final class Lookups {
     /** The size of the last batch of each slot, which predicts that of the next. */
     private final int[] lastItemCounts;
 
+    /** The mean size of its items. */
+    private final int[] lastItemBytes;
+
     private final List<Batch> unsentBatches = new ArrayList<>();
 
     /** Consumes the loaded values, so that the compiler keeps the loads. */
@@ -141,6 +141,7 @@ public final class Lookups {
         flush = new CoalescingTask(context, this::sendBatches);
         openBatches = new Batch[4 * context.settings().shardCount()];
         lastItemCounts = new int[openBatches.length];
+        lastItemBytes = new int[openBatches.length];
     }
 
     /** Returns true if the key with keyHash is normally looked up on this server. */
@@ -194,7 +195,7 @@ public final class Lookups {
         int slot = getSlot(shardId, isSummary, at.isLatest());
         Batch batch = openBatches[slot];
         if (batch == null || batch.owners.size() == MAX_BATCH_ITEMS) {
-            batch = new Batch(shardId, isSummary, at.isLatest(), lastItemCounts[slot] * 3 / 2 + 4);
+            batch = new Batch(shardId, isSummary, at.isLatest(), lastItemCounts[slot] * 3 / 2 + 4, lastItemBytes[slot]);
             openBatches[slot] = batch;
             unsentBatches.add(batch);
             flush.runSoon();
@@ -212,6 +213,7 @@ public final class Lookups {
             int slot = getSlot(batch.shardId, batch.isSummary, batch.isLatest);
             openBatches[slot] = null;
             lastItemCounts[slot] = batch.owners.size();
+            lastItemBytes[slot] = Math.ceilDiv(batch.items.getLength(), batch.owners.size());
             var lookup =
                     new GroupRequest.Lookup(batch.isSummary, batch.isLatest, batch.minVersion, Bytes.wrap(batch.items));
             dispatcher.startCall(batch.shardId, lookup, batch);
