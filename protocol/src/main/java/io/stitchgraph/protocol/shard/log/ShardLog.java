@@ -57,8 +57,8 @@ public final class ShardLog {
     /** The number of edges whose shard a restore verifies. */
     private static final int EDGE_SAMPLE_COUNT = 256;
 
-    /** Enough for the entries between two rounds of shipments. A new leader routes them in about 10 ms. */
-    private static final long MAX_UNROUTED_BYTES = 4 << 20;
+    /** Enough for the entries that await their trim, also with long keys. A new leader routes them in about 40 ms. */
+    private static final long MAX_UNROUTED_BYTES = 16 << 20;
 
     private record Checkpoint(
             long cutIndex,
