@@ -69,7 +69,9 @@ public final class Main {
                 .filter(command -> arguments.length > 0
                         && command.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
-        runAndExit(createParser(namedCommands.isEmpty() ? listCommands() : namedCommands), arguments);
+        boolean needsAllCommands =
+                namedCommands.isEmpty() && !List.of(arguments).equals(List.of("--version"));
+        runAndExit(createParser(needsAllCommands ? listCommands() : namedCommands), arguments);
     }
 
     public static void runAndExit(CommandLine commandLine, String[] arguments) {
