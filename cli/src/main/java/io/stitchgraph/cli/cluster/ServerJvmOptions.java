@@ -33,6 +33,8 @@ public final class ServerJvmOptions {
     /** A smaller share of a core cannot pay for a concurrent collector or the optimizing compiler. */
     private static final double MIN_OPTIMIZING_CORE_COUNT = 0.25;
 
+    private static final int MAJOR_CYCLE_SECONDS = 120;
+
     private ServerJvmOptions() {}
 
     /** For the launcher script: prints a line "option OPTION" for each option, given the arguments of the server command. */
@@ -98,6 +100,8 @@ public final class ServerJvmOptions {
             } else {
                 options.addAll(List.of(
                         "-Xms128m", "-XX:-ZUncommit", "-Dstitchgraph.residentHeapMebibytes=" + initialMebibytes));
+                // A resident heap gains nothing from early cycles. The periodic one releases unreachable native memory.
+                options.addAll(List.of("-XX:-ZProactive", "-XX:ZCollectionIntervalMajor=" + MAJOR_CYCLE_SECONDS));
             }
             if (coreCount >= 1) {
                 // On fewer than 2 cores, the optimizing compiler would not finish in the longer time either.
