@@ -22,3 +22,6 @@ original cluster was gone. A request can now state the original time and name, a
 
 An export gets the times from the root, in one call for each chunk. Storing a time in each note would have needed a note for every ban, and a second clock. The root raises the time of a recent version
 until its 100 ms interval ends, so two pinned exports could differ. Bans therefore show the end of the interval. A full export without the root omits the times instead of failing, and an increment fails.
+
+A request has one time, so a restore needs one for each distinct time. Merging 50,000 bans into three cold servers with two processors each, on a busy machine, took 51 and 32 s with a different time in each line,
+against 17 and 10 s without times. Bans with different references had that cost already. A time for each node of a request would remove it, and was not built.
