@@ -10,6 +10,7 @@ import io.stitchgraph.cli.cluster.TestPorts;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.ComponentExportReader;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.EdgeWriter;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.Removal;
 import io.stitchgraph.client.StitchgraphClient;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +125,32 @@ class RemovalClusterIT extends RestoreTestBase {
         assertThat(result.exitCode()).as(result.error()).isZero();
         assertThat(result.error()).contains("not blocked: card:written", "not blocked: card:loaded");
         assertThat(findBlockedIndexes(JUNK, "card:written", "card:loaded")).containsExactly(0);
+    }
+
+    /** The root does not hash that many recent keys. It starts a new generation, which the second attempt is based on. */
+    @Test
+    void mergeRepeatsBlocksAfterManyRecentWrites() throws Exception {
+        String backup = exportBlocks(JUNK);
+        try (EdgeWriter writer = client.createEdgeWriter()) {
+            IntStream.range(0, 140_000).forEach(index -> writer.write(new Edge("a:" + index, "b:" + index)));
+        }
+        var attemptCount = new AtomicInteger();
+
+        var result = runIntercepted(
+                path -> {
+                    if (path.endsWith("/add-blocks") && attemptCount.incrementAndGet() == 1) {
+                        client.writeEdges(List.of(new Edge("account:1", "card:new")));
+                    }
+                    return true;
+                },
+                "--merge",
+                backup);
+
+        assertThat(result.exitCode()).as(result.error()).isZero();
+        assertThat(attemptCount).hasValue(2);
+        cluster.stop();
+        cluster.startServer(0);
+        assertThat(findBlockedIndexes(JUNK, "card:new")).containsExactly(0);
     }
 
     @Test
