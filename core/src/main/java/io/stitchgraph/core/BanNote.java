@@ -58,6 +58,8 @@ public record BanNote(String reason, String reference, String tokenName, long or
 
     /** Returns an upper bound of the encoded size. */
     public int estimateByteCount() {
-        return 19 + 3 * (reason.length() + reference.length() + tokenName.length() + importedBy.length());
+        return equals(NONE)
+                ? 1
+                : 19 + 3 * (reason.length() + reference.length() + tokenName.length() + importedBy.length());
     }
 }
