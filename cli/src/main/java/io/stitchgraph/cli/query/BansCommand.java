@@ -35,7 +35,11 @@ public final class BansCommand extends NodeListingCommand {
                         event.banned() ? "ban" : "unban",
                         event.reason(),
                         event.reference(),
-                        event.tokenName())
+                        event.importedBy() == null
+                                ? event.tokenName()
+                                : (Objects.toString(event.tokenName(), "") + " (imported by " + event.importedBy()
+                                                + ")")
+                                        .strip())
                 .map(value -> TerminalText.escapeText(Objects.toString(value, "")))
                 .collect(Collectors.joining("\t"));
     }

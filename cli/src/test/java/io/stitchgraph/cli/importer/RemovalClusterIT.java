@@ -214,6 +214,27 @@ class RemovalClusterIT extends RestoreTestBase {
     }
 
     @Test
+    void resumedImportWithBlockedEdgesSkipsNothingThatWasUndone() throws Exception {
+        runSuccessfully(cluster, "remove", "nodes", JUNK, "--block", "--yes");
+        List<String> rows = IntStream.range(0, 25_000)
+                .mapToObj(index -> "account:" + index + "," + (index % 2 == 0 ? JUNK : "card:1"))
+                .toList();
+        String checkpoint = "--checkpoint=" + directory.resolve("checkpoint");
+        String badFile = writeFile(
+                Stream.concat(rows.stream(), Stream.of("account:1,null")).toList());
+        assertThat(runImport(checkpoint, "--stream", "--max-bad-rows=0", badFile)
+                        .exitCode())
+                .isOne();
+        runSuccessfully(cluster, "remove", "nodes", "card:1", "--yes");
+        String file = writeFile(rows);
+
+        assertThat(runImport(checkpoint, file).error()).contains("this cluster lacks some of them");
+
+        runSuccessfully(cluster, "import", checkpoint, file);
+        assertThat(readEdges()).hasSize(12_500);
+    }
+
+    @Test
     void resumedBulkLoadCountsEdgesOfNodesThatWereBlockedBeforeAndDuringIt() throws Exception {
         runSuccessfully(cluster, "remove", "nodes", JUNK, "--block", "--yes");
         String edges = writeFile(

@@ -158,6 +158,14 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         return findReadRefusal(version) == null;
     }
 
+    /** Writes edge outside the counted stream, and returns true if the cluster has skipped it for a blocked node. */
+    boolean writeAndCheckSkipped(Edge edge) {
+        return !requireEarlierWrites(exportClient)
+                .writeEdgesSkippingInvalid(List.of(edge), List.of())
+                .skippedEdges()
+                .isEmpty();
+    }
+
     boolean isConnected(Edge edge) {
         return client.readConnected(edge.source(), edge.target(), ReadMode.FRESH)
                 .connected();

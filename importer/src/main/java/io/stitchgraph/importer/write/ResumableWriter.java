@@ -5,6 +5,8 @@ import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -28,8 +30,10 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
     /** The indexes in the input of the edges with a blocked node that acknowledged does not count yet. */
     private final Queue<Long> blockedIndexes = new PriorityBlockingQueue<>();
 
+    /** The samples of the earlier edges that the cluster lacks, perhaps for a blocked node. */
+    private final List<Edge> missingSamples = new ArrayList<>();
+
     private Checkpoint acknowledged;
-    private long missingSampleCount;
     private long edgeCount;
     private long digest;
     private long lastSaveNanos = System.nanoTime();
@@ -115,29 +119,39 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
         }
     }
 
-    private void verifySkippedEdge(Edge edge) {
+    private void verifySkippedEdge(Edge edge) throws IOException {
         long remainingCount = start.edgeCount() - edgeCount;
         if (remainingCount == 0 && digest != start.digest()) {
             throw createMismatchError("the input or the options have changed");
         }
-        if (remainingCount % Math.ceilDiv(start.edgeCount(), MAX_SAMPLE_COUNT) == 0
-                && !isStored(edge)
-                && ++missingSampleCount > countExcusedSamples()) {
-            throw createMismatchError("edge " + edgeCount + " of the input is not in this cluster");
+        if (remainingCount % Math.ceilDiv(start.edgeCount(), MAX_SAMPLE_COUNT) == 0 && !isStored(edge)) {
+            missingSamples.add(edge);
+            if (missingSamples.size() > start.blockedCount()
+                    || writer.getSession().getRestoreId() != RestoreSession.NO_RESTORE) {
+                throw createMismatchError("edge " + edgeCount + " of the input is not in this cluster");
+            }
         }
         if (remainingCount == 0 && start.version() > 0 && !writer.hasVersion(start.version())) {
             throw createMismatchError("this cluster lacks version " + start.version() + ", which acknowledged them");
         } else if (remainingCount == 0) {
             writer.observeVersion(start.version());
+            if (!missingSamples.isEmpty()) {
+                verifyMissingSamples();
+            }
         }
     }
 
-    /** An edge with a blocked node is absent. The checkpoint's version then still shows that this is the right cluster. */
-    private long countExcusedSamples() {
-        return start.restoreId() == RestoreSession.NO_RESTORE
-                        && writer.getSession().getRestoreId() == RestoreSession.NO_RESTORE
-                ? start.blockedCount()
-                : 0;
+    /** Only a write shows that an edge has a blocked node. If it stores the edge, that sample proves nothing in a later run. */
+    private void verifyMissingSamples() throws IOException {
+        acknowledged = new Checkpoint(0, 0, RestoreSession.NO_RESTORE, 0, start.startVersion(), 0);
+        acknowledged.write(file);
+        if (!missingSamples.stream().allMatch(writer::writeAndCheckSkipped)) {
+            throw new IllegalStateException(
+                    "cannot skip the " + start.edgeCount() + " edges of --checkpoint " + file
+                            + ": this cluster lacks some of them; run the same command to import everything again, which is safe");
+        }
+        acknowledged = start;
+        acknowledged.write(file);
     }
 
     /** A restore refuses reads, but its id shows that the edges went to this cluster. */
