@@ -35,6 +35,19 @@ sample rules out only a clock that is before it. At an upgrade there is none, an
 
 A waiting commit's age is now also bounded by the monotonic clock. Otherwise, setting the leader's clock forward would have moved that commit back by the same step.
 
+### The first versions of a term
+
+A new leader had no median until the periodic reports arrived, and its entries had no time meanwhile. If the root stopped in that window, the next leader gave those versions the time of its own election,
+so a read by a time within the outage lacked acknowledged writes (`VersionTimeTest.keepsTheTimeOfAVersionBetweenTwoElections`).
+
+| Option | Outcome |
+| --- | --- |
+| Log the leader's unchecked clock | The next leader cannot check it afterwards, so one wrong clock could delete data early. Not built. |
+| Hold the first entry until the reports arrive | It lengthens every failover. Not built. |
+| **Each follower sends its clock when it learns of the leader** | The leader needs a majority's acknowledgements before its first version anyway. One message for each follower and term. |
+
+If those messages are lost while the log's arrive, the window remains until the next reports.
+
 ## Size
 
 Samples of 100 ms for a day, seconds for 30 days and then hours would be 3.4 million, or 54 MB as pairs of longs, in each of the root's checkpoints. They are now immutable chunks of differences at about 3 B a sample,

@@ -50,6 +50,39 @@ class VersionTimeTest {
         checkTimes(0);
     }
 
+    /** The write waits for the election, so it is in the new leader's first entry. */
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 150", "3, 300", "9, 0", "9, 150", "9, 300", "30, 0"})
+    void keepsTheTimeOfAVersionBetweenTwoElections(int serverCount, int crashDelayMillis) {
+        var failover = new ScriptedCluster(1, serverCount, 3);
+        GraphCluster cluster = failover.cluster;
+        failover.runFor(Duration.ofMillis(crashDelayMillis));
+        int leaderId = failover.getLeaderId(ROOT);
+        failover.getServer(leaderId).crash();
+        long version = failover.writeEdge((leaderId + 1) % serverCount, "account:1", "card:1");
+        long endMillis = SimulatedServer.toEpochMillis(cluster.getScheduler().getNanoTime());
+
+        cluster.getServerIds().forEach(id -> failover.getServer(id).crash());
+        failover.runFor(Duration.ofSeconds(10));
+        cluster.getServerIds().forEach(cluster::startServer);
+        cluster.waitUntilReady();
+
+        assertThat(readTime(failover.client, version)).isBetween(endMillis - 1000, endMillis);
+    }
+
+    @Test
+    void keepsTheTimeOfTheFirstVersionAfterARestartOfAllServers() {
+        for (int restartCount = 0; restartCount < 5; restartCount++) {
+            script.cluster.getServerIds().forEach(id -> script.getServer(id).crash());
+            script.runFor(Duration.ofSeconds(10));
+            script.cluster.getServerIds().forEach(script.cluster::startServer);
+            writeEdge(restartCount % 3);
+        }
+        script.cluster.waitUntilReady();
+
+        checkTimes(0);
+    }
+
     /** The median is behind by the transit time of a report. */
     @ParameterizedTest
     @ValueSource(strings = {"-PT1H", "-P20000D", "PT1M", "P25000D"})
@@ -102,7 +135,7 @@ class VersionTimeTest {
         cluster.getServer(wrongId).setWallClockError(error);
         // The third server takes part in the creation, but its clock is never reported.
         cluster.setIndirectRoutes(false);
-        cluster.getNetwork().setFilter((senderId, _, frame) -> senderId != silentId || !hasReports(frame));
+        cluster.getNetwork().setFilter((senderId, _, frame) -> senderId != silentId || !hasClockReading(frame));
         cluster.getScheduler().runFor(Duration.ofSeconds(20));
 
         // This step of the clock must not shift the times that wait for their conversion.
@@ -149,8 +182,10 @@ class VersionTimeTest {
                 .isEqualTo(script.firstVersion);
     }
 
-    private static boolean hasReports(byte[] frame) {
-        return ScriptedRemovals.containsMessage(frame, MonitorMessage.Reports.class::isInstance);
+    private static boolean hasClockReading(byte[] frame) {
+        return ScriptedRemovals.containsMessage(
+                frame,
+                message -> message instanceof MonitorMessage.Reports || message instanceof MonitorMessage.ClockReading);
     }
 
     private void setClockErrors(Duration error) {

@@ -117,6 +117,7 @@ public final class MessageCodec {
             new Type<>(96, StageRequest.DropStage.class, _ -> new StageRequest.DropStage()),
             new Type<>(70, MonitorMessage.Probe.class, MonitorMessage.Probe::decode),
             new Type<>(71, StreamMessage.Subscribers.class, StreamMessage.Subscribers::decode),
+            new Type<>(207, MonitorMessage.ClockReading.class, MonitorMessage.ClockReading::decode),
             new Type<>(62, MonitorMessage.Reports.class, MonitorMessage.Reports::decode),
             new Type<>(63, MonitorMessage.ClusterHealth.class, MonitorMessage.ClusterHealth::decode));
 

@@ -92,6 +92,18 @@ public sealed interface MonitorMessage extends Message {
         }
     }
 
+    /** A root replica's wall clock, for a new leader that has no reports yet. */
+    record ClockReading(long epochMillis) implements MonitorMessage {
+        static ClockReading decode(ByteReader reader) {
+            return new ClockReading(reader.readLong());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeLong(epochMillis);
+        }
+    }
+
     /** Measures a round trip. The reply repeats sentNanos. */
     record Probe(boolean isReply, long sentNanos) implements MonitorMessage {
         static Probe decode(ByteReader reader) {

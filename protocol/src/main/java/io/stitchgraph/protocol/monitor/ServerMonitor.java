@@ -124,6 +124,10 @@ public final class ServerMonitor {
         long nowNanos = context.getNanoTime();
         switch (message) {
             case MonitorMessage.Probe probe -> speedMonitor.handleProbe(senderId, probe);
+            case MonitorMessage.ClockReading(long epochMillis) -> {
+                table.addClockReading(senderId, epochMillis, nowNanos);
+                updateClock();
+            }
             case Reports(List<AgedReport> reports) -> {
                 contactNanos = nowNanos;
                 reporterNanos.put(senderId, nowNanos);

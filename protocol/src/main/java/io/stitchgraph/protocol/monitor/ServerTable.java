@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -33,7 +32,10 @@ final class ServerTable {
     /** report is null if heardNanos is known only from a summary. */
     private record Entry(@Nullable Report report, long heardNanos) {}
 
+    private record ClockReading(long epochMillis, long readNanos) {}
+
     private final Map<Integer, Entry> entries = new HashMap<>();
+    private final Map<Integer, ClockReading> clockReadings = new HashMap<>();
     private final Set<Integer> unforwardedIds = new TreeSet<>();
 
     /** Returns true if the report shows that its server has become ready or unready. */
@@ -47,10 +49,19 @@ final class ServerTable {
                 || knownReport == null
                 || (knownReport.reportId() != report.reportId() && heardNanos - known.heardNanos() >= 0)) {
             entries.put(report.serverId(), new Entry(report, heardNanos));
+            addClockReading(report.serverId(), report.epochMillis(), heardNanos);
             unforwardedIds.add(report.serverId());
             return report.isReady() != (knownReport == null || knownReport.isReady());
         }
         return false;
+    }
+
+    /** Keeps the newest reading of each server. A reading alone does not count as a report. */
+    void addClockReading(int serverId, long epochMillis, long readNanos) {
+        clockReadings.merge(
+                serverId,
+                new ClockReading(epochMillis, readNanos),
+                (known, added) -> added.readNanos() - known.readNanos() >= 0 ? added : known);
     }
 
     /** Returns the reports that have arrived since the last call, unless they are overdue already. */
@@ -95,9 +106,10 @@ final class ServerTable {
 
     /** Returns what the wall clock of each server that is not overdue shows now, in epoch milliseconds. */
     long[] readClocks(List<ServerAddress> servers, long nowNanos) {
-        return getRecentReports(servers, nowNanos).values().stream()
-                .mapToLong(report -> report.epochMillis()
-                        + getAgeMillis(Objects.requireNonNull(entries.get(report.serverId())), nowNanos))
+        return servers.stream()
+                .map(server -> clockReadings.get(server.id()))
+                .filter(reading -> reading != null && nowNanos - reading.readNanos() < OVERDUE_MILLIS * MILLISECOND)
+                .mapToLong(reading -> reading.epochMillis() + (nowNanos - reading.readNanos()) / MILLISECOND)
                 .toArray();
     }
 

@@ -17,6 +17,7 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.MessageCodec;
+import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.RecoveryEpochsMessage;
@@ -214,6 +215,9 @@ public final class RootReplica implements StateMachine {
     public void handleLeaderChange() {
         if (leader == null || leader.getTerm() != replica.getTerm() || replica.getLeaderId() != context.serverId()) {
             stopLeading();
+        }
+        if (replica.getLeaderId() != Replica.NO_LEADER && replica.getLeaderId() != context.serverId()) {
+            sendClockReading(replica.getLeaderId());
         }
         if (leader == null && state != null && hasAppliedEarlierTerms(state)) {
             Recovery recovery = getUnauditedRecovery();
@@ -503,6 +507,7 @@ public final class RootReplica implements StateMachine {
     private void startLeading() {
         stopLeading();
         if (state != null && hasAppliedEarlierTerms(state)) {
+            sendClockReading(context.serverId());
             var newLeader = new RootLeader(context, replica, state, publisher);
             leader = newLeader;
             witness = new RootWitness(context, state, Recovery.NONE, command -> {
@@ -510,6 +515,16 @@ public final class RootReplica implements StateMachine {
                 return true;
             });
         }
+    }
+
+    /**
+     * An entry has a time only once its leader knows a majority's clocks. A follower sends its own as it learns of the
+     * leader, so the readings arrive with the acknowledgements that the leader needs before its first version.
+     */
+    private void sendClockReading(int leaderId) {
+        context.send(
+                leaderId,
+                new MonitorMessage.ClockReading(context.platform().epochMillis().getAsLong()));
     }
 
     private void discardState() {

@@ -176,6 +176,7 @@ class MessageCodecTest {
                             List.of(13)),
                     4))),
             new MonitorMessage.Probe(true, -1),
+            new MonitorMessage.ClockReading(-2),
             new StreamMessage.Subscribers(List.of(new StreamMessage.Subscriber(1, List.of(2)))),
             new MonitorMessage.ClusterHealth(
                     1,
