@@ -36,6 +36,9 @@ An expiry of half of the graph under 100,000 edges/s, with the command in `docs/
 The disk meets its target of 1.3 times. **The p99 misses its target of 1.5 times, at 8 to 9.** The gap is probably the switch's pause, and covers nearly 1% of that step by itself. The p99 of reads, which no pause holds, rose too,
 from 2 to 3 ms to 11 to 15, so the planner or the switch also competes with the requests. That was not profiled. Three servers on 8 cores of a busy machine, under 20,000 edges/s, had a gap of 204 ms and a peak of 1.35 times in one run.
 
+In a later run of that small setup, the coordinator logged 12.0 s for the plan, 4.7 s for the catch-up and 140 ms for the switch. No safepoint of a server exceeded 11 ms, so stop-the-world pauses are not the cause.
+The machine was too busy for more: the p99 was 82 ms before the expiry and 26 ms after it.
+
 ## Other choices
 
 - **A period starts with a version of its own,** in an entry of its own. It can then never be a load's version, and an idle cluster's last period still ends. A recovery assumes one version for each entry, so a change of the blocks now gets its own entry too.
