@@ -54,9 +54,54 @@ Three servers on 7 cores of a busy machine, with `--merge-share 0.13 --repeat-sh
 
 ### Not built: a filter of the bans' neighbors
 
+[A later count](#the-dense-giant-on-many-servers) corrects the gains in this paragraph.
 If each gateway had a Bloom filter of the nodes next to a ban, a search would end one level earlier: about 30 reads instead of 300 in the dense giant (calculated). To be exact, the filter needs every edge up to the search's version at every node that is banned at the
 write's version. So each shard would list new edges at its banned nodes, each gateway would poll all shards, and a ban of the last milliseconds would cost a round trip after the commit. Four million bans make about 60 million keys, or 75 MB on each gateway.
 An omission would be a false `found: false`. As a mere hint for the order of reads it is safe, but saves only a factor of 2.4. Distance bounds on the nodes do not help in this graph, because nearly every node has a ban within four hops.
+
+## The dense giant on many servers
+
+**The calculation above was wrong about the graph.** The generator's giant is bipartite and skewed, and the checked account is often an old one with thousands of edges. A plain breadth-first search in memory,
+from the next 4,000 payments in the giant of a graph with 146 million edges, gave these averages with `maxDegree` 30. The last two columns are counted from the same searches, and neither filter was built.
+
+| `maxHops` | Reads | Of those, hubs | Reads of levels 1 / 2 / 3 | Over `maxVisited` | With the neighbors of bans as a hint | With an exact filter of them |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 590 (median 248, p99 6,532) | 395 | 383 / 104 / 102 | 6% | 318 | 217 |
+| 3 | 488 | 369 | 383 / 104 | 6% | 290 | 185 |
+| 2 | 384 | 321 | 383 | 5% | 185 | 2 |
+
+With 20 million edges, 4 hops took 584 reads, and 2% were over the limit. A `maxDegree` of 15 takes more reads, 839, because fewer searches end early.
+
+**So the exact filter would save a factor of 2.7, not 10.** To prove that no ban is at three hops, a search must still read all of level 1, which is most of its cost. The real graph's 28,000 searches a second in the giant
+are 17 million reads. 181 servers read about 2 million (extrapolated from 12,000 each on nine machines), so the filter would not reach the full rate either. It stays unbuilt, given that an omission is a false `found: false`.
+
+Reading the code for 181 shards showed costs that three servers do not have:
+
+| Change | Why | Gain by itself |
+| --- | --- | --- |
+| Every version has its ban hashes, which the stitcher lists | On 200 servers a version has no digest above 64 KiB of deltas, which a pause of the root of about 20 ms produces (calculated). Each gateway then read a page from all shards, and looked up every visited node meanwhile. | No reload after such a version, in `SearchTest`. Not measured under load. |
+| Slices start in rounds | A slice of 64 reads had about 54 frames each way. | In the simulation, with one gateway and latencies of 1 to 15 ms: 0.56 frames for each read instead of 1.32 on 181 shards, and 0.54 instead of 0.73 on 60. A search took 171 ms instead of 162. |
+| The smallest waiting search starts first | A few searches took most of the window. | Of 200 searches of 60 reads beside 200 of 2,000, it answered 96 and 44 instead of 35 and 44, in the simulation. |
+| Replicas cache hubs | Two thirds of the reads find a hub, and one of 181 gateways sees too few searches to learn them. | A repeated read of a hub needs no block. Not measured under load, because on three servers the gateways' caches already have them. |
+| Up to four candidates are looked up at once | With 4.7 million bans, the 32 bits of a hash alone let one node in 900 pass the filter, and each such lookup waited for a round. | Not measured |
+
+Not tried: leaving a hub after the first run with enough entries, a load of the filter that sends only hashes, and choosing replicas so that a round reaches fewer servers.
+
+## Searches that time out in an overload
+
+A write whose search had timed out counted as a success for the admission of checks, at four fifths of its timeout. That sample is censored, and had two effects in `CheckQueueTest`:
+
+| Situation | Before | Counted as 4 times the write's queueing delay |
+| --- | --- | --- |
+| 900 callers in a closed loop, with which each write commits in time and no search ends in time | 100% of the searches time out | 7% |
+| 1,500 and 3,000 callers | 8% and 13% | 8% and 7% |
+| Half of the capacity, and every search waits for an unavailable shard | 42% of the writes are shed | None |
+
+Adding that delay to the censored sample fixed only the first row. Using the mean delay in place of the call's own gave 10% at 1,500 callers.
+
+Real servers did not confirm the gain. Three of them on 4 vCPUs of a very busy machine got a closed loop over HTTP with a timeout of 50 ms, one run for each build. With 400 connections and fresh searches, 45% of the stored payments had a
+timeout of their search before, and 35% after. With 800 connections and stale searches it was 3% before and 10% after, while the machine was busier. With 1,600 or more, both builds refused about 30,000 calls a second and stored about 150.
+A refusal is delayed by at most half of its timeout, so a short timeout defeats their pacing. A longer delay would make clients close their connections, so that stays a known issue.
 
 ## A hub of 10 million edges
 
