@@ -87,6 +87,24 @@ Reading the code for 181 shards showed costs that three servers do not have:
 
 Not tried: leaving a hub after the first run with enough entries, a load of the filter that sends only hashes, and choosing replicas so that a round reaches fewer servers.
 
+## The latency of the release
+
+Two series ran on the load of the first pass, each with three alternating runs. Cells are the write-then-check p50 / p99 in ms, and the seconds that the host withheld.
+
+| Series | None | Lag up to 2 s | Fresh |
+| --- | --- | --- | --- |
+| Warm-up of 12 s, 8,192 calls, 6 s | 5.1 / 14.4 (15); 5.5 / 14.9 (43); 4.7 / 11.3 (11) | 761 / 1,400 (65); 9.3 / 26 (87); 6.4 / 16.3 (50) | 299 / 383 (63); 48 / 158 (28); 448 / 715 (42) |
+| Warm-up of 20 s, 32,768 calls, 8 s, at 70c688e4 | 5.4 / 12.5 (83); 4.0 / 8.4 (1); 4.0 / 8.3 (1) | 6.8 / 17.0 (62); 5.9 / 15.2 (13); 5.4 / 13.4 (2) | 23 / 42 (15); 23 / 40 (3); 22 / 40 (2) |
+
+**No change to searches lies between the two series, or explains the gain over the first pass.** The host was quieter, and the method differs. Half of the calls are for writes, so 8,192 close the loop at a mean latency of 34 ms.
+A backlog from the warm-up then never drains, and the slow runs of the first series had most of their latency before the send. The runs do not separate those three causes.
+
+- I expected the read of a ban's note after the commit to decide the p99. Payments with a path are only 0.6 ms slower than the others.
+- Payments that need no search at all are nearly as slow as the rest: 5.3 / 12.8 against 5.4 / 13.4. So the cost is the load on the shared threads, and not the wait for a search.
+- Profiles of three servers are flat. A stale search takes about 15 µs on the HTTP thread, 20 on the workers and 6 on the protocol loop. The largest single items are the block reads, the sorting of unflushed edges and the
+  cache misses on a record, each at 7 to 17% of that. None was worth a change.
+- The dense graph took 32 B of disk for each edge and replica, 150 s after 15 million edges of ordinary writes.
+
 ## Searches that time out in an overload
 
 A write whose search had timed out counted as a success for the admission of checks, at four fifths of its timeout. That sample is censored, and had two effects in `CheckQueueTest`:
