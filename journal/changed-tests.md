@@ -95,6 +95,23 @@ rewritten `ConsoleBrowserTest` with its predecessor, and did not run the history
 | `ContradictoryLogTest.stopsShardAndKeepsItsFiles` | The leader's checkpoint may be replaced in the first 2 s | The test was wrong: on 1e7aa43b the leader fetches a follower's checkpoint at the same index, as `rebuildFromPeers` should. **Looser; tightened:** it also accepted the leader's own files in a new directory. Now only a follower's may replace them. It detects a planted deletion of the checkpoint, and a planted replay of the rejected entry. A mismatch that counts as file damage passes; the original asserted nothing more about the followers or the status. |
 | `DamageTest.blocksRestartWhilePeerIsDamaged` | After the repair, the delayed server may block a restart as slow. No blocker may remain 30 s after the delay ends. | The test was wrong: on 1e7aa43b its own delay of 150 ms makes that zone slow, which is a documented blocker. As strict, because a missing majority takes precedence over slowness in the status. It detects two planted defects: a damaged peer that counts as intact, and a repaired one that never does. |
 
+### The check of the changes after b87e527d
+
+A model that wrote none of these changes read them, and found no loosened check.
+
+| Test | Verdict |
+| --- | --- |
+| `OperationWorkload`, the read before a load | As strict. On b87e527d, a client had seen the loads of seeds 7200420 and 7201382 13.9 s and 4.9 s before the refused read, with a `historyDays` of 1.1 s and 2.8 s. So the deletion was due. The client takes the oldest version of such a retention from the servers, so the probes of `HistoryDaysWorkload` are the seeds' only guard against an early one. A planted scheduler that keeps three quarters of `historyDays` failed 2 of the seeds 1 to 120, and passed 12 others in which it ran. |
+| `FaultInjector`, a power loss beside a destroyed server | As strict for the promise. In seed 791 the root had the voters 0, 1 and 2, for which `docs/limits.md` excludes this pair of faults. `FaultInjectorTest` requires that the root grows and that the fault is then injected. |
+| `TierTest`, `TierPlannerTest`, `TierWorkload`, two cases of `RoutingTest` | Deleted with the tiers. They had their own random generator, so no other draw of a seed has changed. |
+| `ShardLeaderTest`, one stage entry in flight | The same assertions, now beside checks, where that rule still holds. A new case pins the limit of two without checks. |
+| `SearchTest`, a version without a digest | Stricter: the filter must not load again. The old assertions moved to a case with a version without ban hashes. |
+| `IncrementIT.mergeOfOlderExportKeepsNewerReason` | Stricter: the ban's time and token name must stay too. |
+| `IncrementIT.refusesIncrementAndStandbyBehindRetention` | `retain` now strands the standby, because `erase --now` must refuse to. The assertions on the stranded standby are the same. |
+| `CheckpointTest` on a slow link, `RestoredDisksTest.advisesSalvageAfterRetentionThatRestoredRootLacks` | No longer expected to fail, with the same limits. |
+| `SplitTest`, `VersionTimeTest` | Their filters drop the same information in its new messages. |
+| The producer of `KafkaBroker` | One request in flight. It only fills the input topics, and the sink is tested as before. |
+
 ## From 0.4.0 to 0.5.0
 
 | Test | Change | Verdict |
