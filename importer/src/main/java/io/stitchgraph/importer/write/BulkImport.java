@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
@@ -35,13 +36,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Uploads the edges of one part of a bulk load, with a thread for each of several sources, and waits for the labeling.
+ * Uploads the edges of one part of a bulk load, with a parser and an uploader for each of several sources, and waits for the labeling.
  * Its bans are written once every part has accepted its input, and before the labeling. Unbans and nodes follow the load
  * through the {@link ClusterWriter}.
  */
 public final class BulkImport {
     private static final Duration HEARTBEAT_PERIOD = Duration.ofSeconds(30);
     private static final int EDGES_PER_CLOCK_READ = 4096;
+    private static final int EDGES_PER_BATCH = 1024;
     /** For a pipe, each of these costs one write of the checkpoint. */
     private static final int EDGES_PER_SENT_PREFIX = 4 * EDGES_PER_CLOCK_READ;
     /** A checkpoint waits for the batches of its thread. */
@@ -260,14 +262,15 @@ public final class BulkImport {
                 allWriters.add(writers);
                 return writers;
             });
-            try (ExecutorService parsers =
-                    Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+            try (ExecutorService uploaders = Executors.newCachedThreadPool();
+                    ExecutorService parsers =
+                            Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
                 for (int index = 0; index < sourceCount; index++) {
-                    var upload = new SourceUpload(index, plan.files().getSize(index) == 0, threadWriters);
+                    var upload = new SourceUpload(index, plan.files().getSize(index) == 0, uploaders);
                     uploads.add(upload);
                     RecordSink sourceSink = sink.createSibling(upload);
                     sourceSinks.add(sourceSink);
-                    parsers.execute(() -> upload.uploadSource(plan, sourceSink));
+                    parsers.execute(() -> upload.uploadSource(plan, sourceSink, threadWriters.get()));
                 }
             }
             switch (failure.get()) {
@@ -327,30 +330,40 @@ public final class BulkImport {
      */
     private final class SourceUpload implements RecordSink.EdgeConsumer {
         private final int sourceIndex;
-        private final ThreadLocal<Writers> writers;
+
         private final BulkCheckpoint.Prefix skipped;
         private final boolean recordsSentEdges;
         private final Queue<BulkCheckpoint.Prefix> unverifiedPrefixes;
         private final List<Runnable> bufferedWrites = new ArrayList<>();
+        private final BatchPipeline<Edge> pipeline;
+
+        // These belong to the pipeline's consumer, except before its first item and after a flush.
+        private @Nullable Writers writers;
         private boolean isInsideExport;
         private long edgeCount;
         private long digest;
         private long savedNanos;
 
-        SourceUpload(int sourceIndex, boolean isPipe, ThreadLocal<Writers> writers) {
+        SourceUpload(int sourceIndex, boolean isPipe, Executor uploaders) {
             this.sourceIndex = sourceIndex;
-            this.writers = writers;
+            pipeline = new BatchPipeline<>(EDGES_PER_BATCH, uploaders, this::uploadEdge);
             skipped = checkpoint.getPrefix(sourceIndex);
             recordsSentEdges = isPipe && checkpoint.isEnabled() && !isPartFinished;
             unverifiedPrefixes =
                     new ArrayDeque<>(recordsSentEdges ? checkpoint.getSentPrefixes(sourceIndex) : List.of());
         }
 
-        void uploadSource(InputReader.Plan plan, RecordSink sink) {
+        void uploadSource(InputReader.Plan plan, RecordSink sink, Writers threadWriters) {
+            writers = threadWriters;
             try {
                 stopAfterFailure();
                 savedNanos = System.nanoTime();
-                plan.readSource(sourceIndex, sink, readBytes);
+                try {
+                    plan.readSource(sourceIndex, sink, readBytes);
+                } finally {
+                    // An error of an earlier edge replaces the reader's.
+                    pipeline.flushItems();
+                }
                 if (edgeCount < skipped.edgeCount() || !unverifiedPrefixes.isEmpty()) {
                     throw checkpoint.createMismatchError();
                 }
@@ -362,22 +375,28 @@ public final class BulkImport {
 
         @Override
         public void beginExport() {
+            pipeline.flushItems();
             isInsideExport = true;
         }
 
         @Override
         public void endExport() {
+            pipeline.flushItems();
             isInsideExport = false;
         }
 
         @Override
         public void acceptEdge(Edge edge) {
+            pipeline.addItem(edge);
+        }
+
+        private void uploadEdge(Edge edge) {
             digest = Checkpoint.extendDigest(digest, edge);
             if (++edgeCount == skipped.edgeCount() && digest != skipped.digest()) {
                 throw checkpoint.createMismatchError();
             }
             if (edgeCount > skipped.edgeCount() && !isPartFinished) {
-                BulkLoad.Writer writer = isInsideExport ? writers.get().export : writers.get().plain;
+                BulkLoad.Writer writer = isInsideExport ? getWriters().export : getWriters().plain;
                 if (recordsSentEdges) {
                     bufferWrite(() -> writer.write(edge.source(), edge.target(), edge.type()));
                 } else {
@@ -417,6 +436,10 @@ public final class BulkImport {
             bufferedWrites.clear();
         }
 
+        private Writers getWriters() {
+            return Objects.requireNonNull(writers);
+        }
+
         private void stopAfterFailure() {
             if (failure.get() != null) {
                 throw new CancellationException();
@@ -426,12 +449,12 @@ public final class BulkImport {
         private void saveCheckpoint() {
             if (checkpoint.isEnabled() && edgeCount > skipped.edgeCount() && !isPartFinished) {
                 recordBufferedWrites();
-                writers.get().flushEdges();
+                getWriters().flushEdges();
                 checkpoint.savePrefix(
                         sourceIndex,
                         new BulkCheckpoint.Prefix(edgeCount, digest),
                         load.getReceipts(),
-                        writers.get().takeSkippedCount());
+                        getWriters().takeSkippedCount());
             }
             savedNanos = System.nanoTime();
         }
