@@ -6,7 +6,44 @@
 2. The second attempt reached 24% in 250 s. The median machine used 1.3 cores for flushes and merges, 0.64 for workers and sorts, 0.32 for the protocol and 0.9 for the network.
    Of 60 stack samples of the flush and merge threads, 18 were decoding a merge's input. That attempt appended the first one's reverse entries again.
 
-**Neither change below has run on many machines, and the first attempt's reverse entries are no cheaper than before.**
+## One slow shard stopped every worker
+
+I first suspected the processor, because the machines were busy at the end. But the upload moves the same bytes through the same logs and stores in about 720 core-seconds for each server, so the reverse entries should fit in 300 s.
+The code had a bound that grows with the number of shards. A worker's buffer was capped at 4 MiB and divided among the destinations, and the worker stopped reading when any one destination's share was in use.
+
+| For 83 million edges, or 5 GB of entries, on each shard | 9 shards | 181 shards | 181 shards, with the change |
+| --- | --- | --- | --- |
+| Size of a call | 128 KiB | 23 KB | 70 KB |
+| Calls in flight to a destination | 3 | 1 | 1 |
+| Entries that can wait for one slow destination | 0.4 MB | 23 KB | Up to 128 MiB |
+| Time that a window takes | That of the slowest of 9 | That of the slowest of 181 | The mean |
+
+All buffers fill at the same rate, so the load ran in 1,190 rounds. The observed progress means 0.54 s for a round, which is plausible for the slowest of 181 commits and root rounds on those machines.
+A call was also repeated with its whole payload after 285 ms, which sent the most bytes to the slowest leader. This is arithmetic: the old code was not run again beside the new.
+
+The change (7f0692a7e) has three parts, which were not measured separately:
+
+1. Full batches wait in one budget for all destinations, a 32nd of the heap. A stalled shard fills it at only 1/181 of the worker's rate.
+2. Calls are sized so that all workers' windows take three quarters of a leader's queue. Larger ones would be refused, and each refusal is repeated after 10 ms with its payload. An overdue call is probed.
+3. Without checks, a full stage entry may follow the one in flight.
+
+One run on 120 machines with 104 shards loaded a billion edges, or 9.6 million for each shard, in 114 s:
+
+| Phase | Time | Observation |
+| --- | --- | --- |
+| Upload and bans | 57 s | The median server had 2.4 idle cores during the upload. |
+| Reverse entries | 25 to 33 s for a worker | The median is 22 MB/s, against about 8 in the abandoned run, which had larger stores and noisier machines. After 20 s, the workers that were inspected had 14 to 64 MB pending. |
+| Labeling, including those | 43 s | The first merge of pairs took 12 s beside the reverse entries, with no progress shown. |
+| Finding nodes, staging labels | 2 s, 8 s | |
+
+The planner skips servers that are avoided as slow, so 19 of 83 servers had two workers, and one had three. That state changes within seconds, while a job takes minutes. The planner is unchanged.
+
+## The loader had the same bound
+
+A writer blocked once any shard had four batches in flight. In that run a batch took 33 ms at p50 and 3.3 s at p99, and one loader's rate over 5 s varied from 0.65 to 2.7 million edges/s.
+Such batches now wait within the loader's limit for all shards (737e6eb0c). With a limit of 512, one stalled shard of 181 stops a loader after about a minute instead of 0.6 s. That is computed, and the change was not measured alone.
+
+Not built: a larger window for the labeling's blocks, which is 512 KiB for all receivers, and compressed reverse entries. The second would halve the traffic, but a follower's heap is bounded by the bytes of its log, and long keys could expand twentyfold.
 
 ## Timeouts that grow with the job's age
 

@@ -125,3 +125,20 @@ By that count a payment puts 7.8 KB into the logs of three replicas, or 320 MB/s
 | `component` | 0.71, 0.89, 1.13 | 1.02, 0.86, 0.89 |
 
 The export passes the reverse entries, and now also the repeats that the load has left to later merges. Those two shares were not separated, and with spare cores the export was no slower.
+
+## One file's bulk import
+
+One thread applied the rules of each row, extended the digest and filled the batches. It had 1,041 samples against the reading thread's 379, many of them cache misses on rows that other cores had created.
+The last two steps now run on a thread of their own (`BatchPipeline`), which leaves 587, 371 and 367 samples on three threads. These are four runs each, in turn, on 20 cores of the quiet machine, with `generate --edges 10000000`:
+
+| Seconds | Before (e3b8fabfd) | After |
+| --- | --- | --- |
+| `import --bulk` | 15.5, 13.3, 13.6, 13.1 | 11.7, 14.0, 11.5, 12.5 |
+| Its upload | 8.7, 7.5, 7.6, 6.9 | 6.6, 6.9, 6.1, 6.6 |
+| Time that the vCPUs waited for the host | 2, 1, 17, 1 | 1, 18, 0, 3 |
+
+**The target of 10 s is still missed.** The command takes 1.5 to 1.9 s to start the upload, the labeling 2.3 to 3.1 s, and the rest 1.2 to 1.8 s. So 5 s is out of reach for any change to the upload alone.
+
+The export took 5.7 to 8.7 s in those eight runs, and `curl` read the same stream afterwards in 3.7 to 5.4 s. The command parses each line into a map and writes it again, on 10 to 13 s of CPU time.
+On the shared machine's 8 cores, an export directly after the load took 8.6 s under the profiler, and the next 6.3 s. During the first, the servers' merges of the load's runs had 1,289 samples, and the scans of edges only 305.
+So the export mostly competes with those merges, and passing the reverse entries costs little. Copying the lines unparsed could save about 2 s, but needs a new call in the client that still verifies the counts. It is not built.
