@@ -116,6 +116,7 @@ public sealed interface GroupRequest extends Message
             MEMBERS,
             BANNED_MEMBERS,
             COMPONENT_EDGES,
+            /** The ban changes after the version in label. Retention never drops the last change of a banned node. */
             BAN_CHANGES,
             ALL_EDGES,
             ALL_NODES,

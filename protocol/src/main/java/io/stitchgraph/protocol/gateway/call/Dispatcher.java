@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.ImportRequest;
+import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.TimeRequest;
@@ -161,8 +162,7 @@ public final class Dispatcher implements GroupCaller {
             case NOT_SERVING ->
                 handleRefusal(pending, senderId, pending.isForLeader ? Replica.NO_LEADER : findNextHost(pending));
             case VERSION_EXPIRED -> failCall(pending, ErrorCode.VERSION_EXPIRED, Request.EXPIRED_MESSAGE);
-            case OVERLOADED ->
-                failCall(pending, ErrorCode.RESOURCE_EXHAUSTED, describeGroup(groupId) + " is overloaded");
+            case OVERLOADED -> handleOverload(pending, senderId);
             case ROOT_UNAVAILABLE -> failCall(pending, ErrorCode.UNAVAILABLE, describeUnavailable(Placement.ROOT));
             case OUTCOME_UNKNOWN ->
                 failCall(
@@ -214,6 +214,19 @@ public final class Dispatcher implements GroupCaller {
             hedges.addLookupSample(nowNanos - pending.progressNanos);
         } else if (HedgePolicy.isPointRead(pending.request.groupRequest())) {
             hedges.addLocalLookupSample(nowNanos - pending.progressNanos);
+        }
+    }
+
+    /** A large search or listing needs every shard, so one overloaded replica must not fail all of them. */
+    private void handleOverload(Pending pending, int senderId) {
+        int groupId = pending.request.groupId();
+        GroupRequest request = pending.request.groupRequest();
+        if (!(request instanceof GroupRequest.Scan || request instanceof NeighborhoodRequest)
+                || pending.attemptCount >= context.view().getHosts(groupId).size()
+                || pending.call.isAbandoned()) {
+            failCall(pending, ErrorCode.RESOURCE_EXHAUSTED, describeGroup(groupId) + " is overloaded");
+        } else if (senderId == pending.targetId) {
+            sendAttempt(pending, findNextHost(pending));
         }
     }
 

@@ -27,7 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class BanFilter {
     private static final long NOT_LOADED = -1;
     private static final long LOAD_INTERVAL_NANOS = 100 * MILLISECOND;
+    private static final long RETRY_NANOS = 200 * MILLISECOND;
+    private static final int MAX_RETRY_COUNT = 5;
     private static final int PAGE_LIMIT = 512;
+
+    /** All gateways load at the same time, so this bounds the share of the cluster that checks lose. */
+    private static final int MAX_PARALLEL_SHARDS = 64;
+
     private static final int BITS_PER_KEY = 4;
     private static final int FIRST_WORD_COUNT = 1024;
     private static final int GROWTH_FACTOR = 4;
@@ -40,15 +46,10 @@ final class BanFilter {
     /** 2^64 divided by the golden ratio. */
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    /** Versions are never reused, so a page that still starts with firstVersion follows the same changes as before. */
-    private record PageStart(byte[] position, long firstVersion) {
-        static final PageStart FIRST = new PageStart(new byte[0], 0);
-    }
-
     private final ServerContext context;
     private final Dispatcher dispatcher;
-    /** The last page of each shard's ban changes, which later versions only extend. */
-    private final PageStart[] lastPages;
+    /** For each shard, the version through which the filter has its ban changes. Versions are never reused. */
+    private final long[] shardVersions;
     /** Empty until the first load. Each key has its bits in one word. */
     private long[] words = {};
 
@@ -62,8 +63,7 @@ final class BanFilter {
     BanFilter(ServerContext context, Dispatcher dispatcher) {
         this.context = context;
         this.dispatcher = dispatcher;
-        lastPages = new PageStart[context.settings().shardCount()];
-        Arrays.fill(lastPages, PageStart.FIRST);
+        shardVersions = new long[context.settings().shardCount()];
         nextLoadNanos = context.getNanoTime();
     }
 
@@ -73,6 +73,9 @@ final class BanFilter {
         }
         Bytes banHashes = update.banHashes();
         if (words.length == 0 || update.previousVersion() != lastVersion || banHashes == null) {
+            if (isCurrent()) {
+                Arrays.fill(shardVersions, lastVersion);
+            }
             streamStartVersion = update.version();
         } else {
             for (ByteReader hashes = banHashes.openReader(); hashes.hasRemaining(); ) {
@@ -110,9 +113,7 @@ final class BanFilter {
         context.addCount(Counter.BAN_FILTER_LOADS, 1);
         var newLoad = new Load(lastVersion);
         load = newLoad;
-        for (int shardId = 0; shardId < lastPages.length; shardId++) {
-            newLoad.readPage(shardId, lastPages[shardId]);
-        }
+        newLoad.startShards();
     }
 
     private void addHash(int hash) {
@@ -132,7 +133,7 @@ final class BanFilter {
         keyCount = 0;
         loadedVersion = NOT_LOADED;
         load = null;
-        Arrays.fill(lastPages, PageStart.FIRST);
+        Arrays.fill(shardVersions, 0);
         return true;
     }
 
@@ -145,43 +146,46 @@ final class BanFilter {
         return mask;
     }
 
-    /** Reads the ban changes of all shards up to one version. */
+    /** Reads the ban changes of all shards up to one version. A load that fails leaves its complete shards to the next. */
     private final class Load {
         private final long version;
-        private int remainingShardCount = lastPages.length;
+        private int startedShardCount;
+        private int finishedShardCount;
 
         Load(long version) {
             this.version = version;
         }
 
-        /** The firstVersion of start is 0 if the page has not been read before. */
-        void readPage(int shardId, PageStart start) {
-            var scan =
-                    new GroupRequest.Scan(GroupRequest.Scan.Kind.BAN_CHANGES, 0, version, start.position(), PAGE_LIMIT);
+        /** Gateways begin with different shards. */
+        void startShards() {
+            while (startedShardCount < Math.min(shardVersions.length, finishedShardCount + MAX_PARALLEL_SHARDS)) {
+                readPage((context.serverId() + startedShardCount++) % shardVersions.length, new byte[0], 0);
+            }
+        }
+
+        private void readPage(int shardId, byte[] position, int retryCount) {
+            var scan = new GroupRequest.Scan(
+                    GroupRequest.Scan.Kind.BAN_CHANGES, shardVersions[shardId], version, position, PAGE_LIMIT);
             dispatcher.callGroup(shardId, scan, () -> load != this, response -> {
-                if (load == this) {
-                    handlePage(shardId, start, response);
+                if (load != this) {
+                    return;
+                }
+                if (response != null) {
+                    handlePage(shardId, response);
+                } else if (retryCount < MAX_RETRY_COUNT) {
+                    context.platform().loop().schedule(RETRY_NANOS, () -> {
+                        if (load == this) {
+                            readPage(shardId, position, retryCount + 1);
+                        }
+                    });
+                } else {
+                    endLoad();
                 }
             });
         }
 
-        private void handlePage(int shardId, PageStart start, @Nullable CallResponse response) {
-            if (response == null) {
-                lastPages[shardId] = PageStart.FIRST;
-                endLoad();
-                return;
-            }
+        private void handlePage(int shardId, CallResponse response) {
             Slice<BanChange> page = GroupRequest.Scan.decodeSlice(response.payload(), BanChange::decode);
-            long firstVersion =
-                    page.items().isEmpty() ? 0 : page.items().iterator().next().version();
-            if (start.firstVersion() != 0 && start.firstVersion() != firstVersion) {
-                // A recovery has replaced the shard's history.
-                readPage(shardId, PageStart.FIRST);
-                return;
-            }
-            if (firstVersion != 0) {
-                lastPages[shardId] = new PageStart(start.position(), firstVersion);
-            }
             for (BanChange change : page.items()) {
                 addHash(ChangeDigest.shortenHash(context.partitioner().hashKey(change.node())));
             }
@@ -190,10 +194,15 @@ final class BanFilter {
             }
             byte[] nextPosition = page.nextPosition();
             if (nextPosition != null) {
-                readPage(shardId, new PageStart(nextPosition, 0));
-            } else if (--remainingShardCount == 0) {
+                readPage(shardId, nextPosition, 0);
+                return;
+            }
+            shardVersions[shardId] = version;
+            if (++finishedShardCount == shardVersions.length) {
                 loadedVersion = version;
                 endLoad();
+            } else {
+                startShards();
             }
         }
 

@@ -45,6 +45,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardScanner {
     private static final int MAX_RUNNING_SCANS = 1024;
+
+    /** Large searches can queue for long, and must leave capacity for listings and small searches. */
+    private static final int MAX_SCANS_BEFORE_LOW_PRIORITY = MAX_RUNNING_SCANS / 2;
+
     private static final int MAX_NEIGHBORHOOD_BYTES = 256 << 10;
 
     private final ServerContext context;
@@ -96,7 +100,9 @@ public final class ShardScanner {
                 request.version(),
                 /* readsEdges= */ true,
                 () -> {
-                    if (startScan(caller, request.version(), request.version())) {
+                    int maxCount =
+                            request.priority() == ReadPriority.LOW ? MAX_SCANS_BEFORE_LOW_PRIORITY : MAX_RUNNING_SCANS;
+                    if (startScan(caller, request.version(), request.version(), maxCount)) {
                         runWithReverseEntries(caller, () -> readNeighborhoods(caller, request));
                     }
                 });
@@ -178,10 +184,10 @@ public final class ShardScanner {
     }
 
     /** Returns false if it has answered instead. */
-    private boolean startScan(Caller caller, long version, long oldestReadVersion) {
+    private boolean startScan(Caller caller, long version, long oldestReadVersion, int maxRunningCount) {
         if (!reader.isServing() || !follower.hasApplied(version)) {
             ShardReader.refuse(caller);
-        } else if (runningScans.size() == MAX_RUNNING_SCANS && !runningScans.containsKey(caller)) {
+        } else if (runningScans.size() >= maxRunningCount && !runningScans.containsKey(caller)) {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
         } else if (runningScans.putIfAbsent(caller, oldestReadVersion) != null) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
@@ -216,7 +222,7 @@ public final class ShardScanner {
     }
 
     private void runScan(Caller caller, GroupRequest.Scan scan) {
-        if (!startScan(caller, scan.version(), findOldestReadVersion(scan))) {
+        if (!startScan(caller, scan.version(), findOldestReadVersion(scan), MAX_RUNNING_SCANS)) {
             return;
         }
         if (scan.getAfterVersion() > 0
@@ -283,7 +289,7 @@ public final class ShardScanner {
                 case BAN_CHANGES ->
                     sendSlice(
                             caller,
-                            index.listBanChanges(scan.version(), scan.position(), scan.limit()),
+                            index.listBanChanges(scan.label(), scan.version(), scan.position(), scan.limit()),
                             BanChange::encode);
                 case ALL_NODES ->
                     sendSlice(
