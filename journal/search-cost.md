@@ -87,6 +87,20 @@ Reading the code for 181 shards showed costs that three servers do not have:
 
 Not tried: leaving a hub after the first run with enough entries, a load of the filter that sends only hashes, and choosing replicas so that a round reaches fewer servers.
 
+### On 200 machines
+
+The real graph, at 15,000 edges/s with `nearestBan`, served few of the giant's searches: 17% of all payments got `RESOURCE_EXHAUSTED`, and so did 22% of the listings. After 35 to 65 s, over half of the gateways were still loading their
+ban filters, up to five times a second. That took 1.2 GB/s and 928,000 lookups a second, beside only 355,000 reads of nodes.
+
+The reloads did not correlate with gaps in the stream. The likely cause is a few replicas whose 1,024 running scans were all reads of large searches: two such replicas are the first choice of 56% of the gateways. It was not observed directly.
+One refusal failed a whole search, listing or load, and each new load read a page from every shard. I had read that code before the run, and wrongly judged a failed load to be cheap.
+
+| Change | Effect |
+| --- | --- |
+| A scan that a replica refuses as overloaded goes to the next one | One replica no longer fails every call that needs all shards |
+| Large searches get half of a replica's scans | Listings and loads keep the other half |
+| A load retries a page, reads 64 shards at a time, and asks only for the changes after each shard's last version | A reload is nearly empty, instead of up to 3 MB |
+
 ## The latency of the release
 
 Two series ran on the load of the first pass, each with three alternating runs. Cells are the write-then-check p50 / p99 in ms, and the seconds that the host withheld.

@@ -72,6 +72,23 @@ final class DispatcherTest {
     }
 
     @Test
+    void failsAScanOnlyIfEveryReplicaIsOverloaded() {
+        var scan = new GroupRequest.Scan(GroupRequest.Scan.Kind.BAN_CHANGES, 0, 1, new byte[0], 1);
+        Sent<CallRequest> first = startCall(scan);
+        respond(first, Status.OVERLOADED, 0);
+        Sent<CallRequest> second = takeRequest();
+        respond(second, Status.OVERLOADED, 0);
+        Sent<CallRequest> third = takeRequest();
+        assertThat(results).isEmpty();
+
+        respond(third, Status.OVERLOADED, 0);
+
+        assertThat(List.of(first.receiverId(), second.receiverId(), third.receiverId()))
+                .containsExactlyInAnyOrderElementsOf(hostIds);
+        assertThat(results).containsExactly(ErrorCode.RESOURCE_EXHAUSTED);
+    }
+
+    @Test
     void followsARedirectAndRemembersTheLeader() {
         int leaderId = hostIds.stream()
                 .filter(id -> id != server.context.view().getLeader(0))
