@@ -199,3 +199,7 @@ The read now also ends with `VERSION_EXPIRED`, which the client accepts only bel
 
 Seed 791 destroyed a root voter and cut the power of all servers, 0.24 s after the sixth server had been added. The root still had three voters, which the design does not promise to recover by itself.
 The injector had counted servers, and now also counts the voters. Script: `FaultInjectorTest`.
+
+## The run after the fixes of retention
+
+Seeds 8100001 to 8102100 all passed on c6338e5f. Seeds 8102001 to 8103500 all passed on 51895982, where the root's replicas send their clocks to a new leader.
