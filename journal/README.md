@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code at the
 time of writing, so its class names may have changed since. [The manual](../README.md#documentation) describes the product as it is now.
-[`bugs/`](bugs) has one note for each fixed bug, with its cause and the attempts at it.
+[`bugs/`](bugs) has one note for each fixed bug, with its cause and the attempts at it, and [`images/`](images) has the entries' charts.
 
 ## Stitching and labels
 
@@ -148,7 +148,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [What a review of the code found](code-review.md)
 - [Packages by subject](package-layout.md)
 
-## Measurements and leads of past releases
+## Measurements and suspected defects
 
 - [The runs of release 0.1.0](performance-runs.md)
 - [The runs of release 0.3.0 on one machine](one-machine-runs.md)

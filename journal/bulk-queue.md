@@ -122,3 +122,18 @@ ran `bench --protocol http --saturate --concurrency 24` for 10 s with each batch
 
 No check failed. 37 to 102 requests of each of the first three floods were refused or timed out. So the large misses above belong to
 servers with two cores that share a machine with the generator. Floods of bans and listings were not repeated here.
+
+## Release 0.4.0 against the target
+
+The target is a p99 of checks within 3 times its usual value. These are single runs with 24 flooding clients.
+
+| Flood | Six 8-core machines, 2,000 checks a second: worst second's p99 before / during, ms | Three servers on 6 shared cores, 500 checks a second: p99 before / during, two runs |
+| --- | --- | --- |
+| 10,000 edges in each request | 20 / 27 | 5.7 / 25, 17 / 20 |
+| The same with long keys | 19 / 20 | 12 / 12, 13 / 74 |
+| 1,000 edges in each request | 26 / 44 | Up to 2,400 |
+| 10,000 bans in each request | Not measured | 4.2 / 75, 14 / 35 |
+| Pages of 100,000 members | Not measured | 3.5 / 19, 13 / 29 |
+
+**Servers with two cores miss the target,** mostly in the first second of the first flood of each kind after a start, while the JVM
+compiles that path.

@@ -86,3 +86,16 @@ run had no baseline without events, so its excess is unknown.
 
 On one 8-core machine with all six servers, a step of a rolling restart had missed 0 to 3.0 s and a removal 0.31 to 0.71 s. A starting
 JVM takes processor time from its neighbors there.
+
+## Deadlines of release 0.4.0 against their targets
+
+The table shows how much traffic takes over 50 ms during each event, at 2,000 payments a second through the Java client over TLS. The first three rows are the worst of five or six servers in turn, on
+separate 8-core machines with a round trip of 3 ms. The others are three runs of `bin/benchmark-deadlines` on one machine.
+
+| Event | Seconds of traffic missed | Target |
+| --- | --- | --- |
+| A server is killed, and returns | 0.15 | 0.5 |
+| A server is paused for 3 s | 0.17 | 0.5 |
+| One step of a rolling restart | 0.01 | 0.03 |
+| The root's leader is removed, with 4 million edges | 0.035 to 0.074 | 0.03: missed |
+| The service's first 1,000 payments after `warmUp()` | 0, 0 and 28 payments | 10: missed once |

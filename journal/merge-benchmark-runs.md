@@ -1,6 +1,6 @@
 # The runs of the merge benchmark
 
-[Its page](../docs/internals/merge-benchmark.md) describes the options and the shapes.
+[Its page](../docs/internals/merge-benchmark.md) describes the options and the shapes. These runs are of release 0.3.0.
 
 All six processes shared an otherwise idle virtual machine with 32 AMD EPYC vCPUs. The network was loopback and the data
 was in tmpfs. Closed-loop runs measured 5 s after a warm-up of 7 s, and alternated with those of release 0.2.0.

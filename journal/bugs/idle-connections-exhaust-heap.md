@@ -1,6 +1,6 @@
 # Idle HTTP/2 connections exhausted a small heap
 
-**Found by** a model-run test of the lead that idle gRPC streams are in no memory budget.
+**Found by** a model-run test of the suspicion that idle gRPC streams are in no memory budget.
 
 **Symptom.** 9,400 connections, each with three idle streams and a full header table, took 309 MiB of a 320 MiB heap, and a write got no response in 10 s.
 

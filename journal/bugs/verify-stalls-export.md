@@ -1,8 +1,8 @@
 # `verify` could stall its export beyond the timeout
 
-**Found by** a model-run review of the lead that `verify` timed out above 537 million keys.
+**Found by** a model-run review of the suspicion that `verify` timed out above 537 million keys.
 
-**The lead** is otherwise refuted. That failure was an overflow of 32-bit indexes, which release 0.4.0 fixed. The timeout of 60 s bounds
+**That suspicion** is otherwise refuted. That failure was an overflow of 32-bit indexes, which release 0.4.0 fixed. The timeout of 60 s bounds
 each stall and each read, not the run. The run that "was stopped after 100 s" was ended from outside.
 
 **Cause.** The table of keys grew by one rehash of all keys, during which the export was not read, and a server closes an export after 60 s
