@@ -75,11 +75,13 @@ final class ShipmentReceiver {
 
     void addShipment(Caller caller, Shipment shipment) {
         if (!log.getShipping().isContinuedBy(shipment)) {
-            String reason = "shardId=%d lacks the edges of originId=%d up to fromIndex=%d, so a disk is an older copy"
-                    .formatted(shardId, shipment.originId(), shipment.fromIndex());
+            String reason =
+                    ("shardId=%d lacks the edges of originId=%d up to fromIndex=%d. Either a newer leader has them,"
+                                    + " and the origin retries there, or a disk is an older copy")
+                            .formatted(shardId, shipment.originId(), shipment.fromIndex());
             if (!hasLoggedGap) {
                 hasLoggedGap = true;
-                LOGGER.error("{}", reason);
+                LOGGER.warn("{}", reason);
             }
             caller.sendInvalid(reason);
             return;
