@@ -1,5 +1,7 @@
 # Loads that take minutes
 
+With all changes of this entry, the real graph [loads in 15 minutes](where-the-time-goes.md#the-real-graph-again).
+
 **Problem.** On 200 machines of 4 vCPUs, the labeling of 15 billion edges was abandoned. In 0.4.0, which had no reverse entries, it took 156 s.
 
 1. After 140 s one machine's network stalled for 12 to 18 s, and the timeout of 3 s ended the attempt.

@@ -97,7 +97,7 @@ With `nearestBan` on every payment, 97% of the searches in the giant failed, and
 **Question, written before the run.** With the probes fixed, does the real graph load on 200 servers with reverse entries, and where does a check's time go on it, with and without a tier of label servers? Do the mirrors fit?
 The load's phases and the tail of 200 machines show at no smaller size.
 
-**The load did not finish, so the real graph and its mirrors are still unmeasured.** This was a second set of machines, as noisy as the first, with commit 1a78846e.
+**The load did not finish, so the real graph and its mirrors are still unmeasured.** This was a second set of machines, as noisy as the first, with a later build that is not in the history.
 
 | Phase | Time | The median server's cores: computing, sending, waiting for the disk, withheld, idle |
 | --- | --- | --- |
@@ -132,7 +132,7 @@ The same machines then ran three clusters of 200 in turn, each for 14 s of warm-
 **Question, written before the run.** On the second set of machines, 200 servers had a slower median than 0.5.0, and their hosts withheld more time. Do polling or pacing cause that? One machine has no packet cost. The smallest cluster
 with dedicated relays and sparse links has about 120 servers, with 14 clients at the same rate for each server.
 
-**Neither does.** Commit 1a78846e switched between four variants every 8 s, five times round, at 170,000 edges/s. Each cell is the median of five phases' median second. This third set of machines was quieter: the median server lost 0.1 cores.
+**Neither does.** That build switched between four variants every 8 s, five times round, at 170,000 edges/s. Each cell is the median of five phases' median second. This third set of machines was quieter: the median server lost 0.1 cores.
 
 | Variant | Write p50 / p99 | Read p50 / p99 | Server's cores | Thousand frames/s |
 | --- | --- | --- | --- | --- |
@@ -179,9 +179,36 @@ The same machines then loaded a billion edges in 112 s, with the [shared queue o
 **Question, written before the run.** Does the real graph load with reverse entries, and fit? On it, what are the p99 of a check with and without `nearestBan`, the burst, and the times of an audit and of a removal in the giant? Is every answer right through kills
 and a power loss at the full rate? The data of 181 shards needs 2 TB of disk and 1.2 TB of memory, so no smaller cluster holds it. The steps were rehearsed with four servers on one machine, and the load with 120 machines.
 
+[docs/scaling.md](../docs/scaling.md) has the results. The load finished in its first attempt: 358 s of upload, 10 for the bans, 415 for labeling, 33 for existing nodes, 84 for staging and 0.9 for the switch. In 0.4.0 it had taken 490, 37, 156, 21 and 115.
+The hosts withheld 0.35 to 0.45 cores from the median machine. This is the second run of checks, in ms:
+
+| Phase | Typical | Slowest 1% | p99 that half of the servers reach | 90% of them | The last |
+| --- | --- | --- | --- | --- | --- |
+| Write-then-check, at the client | 37 | 156 | | | |
+| The same, at the gateway | 32 | 99 | 88 | 219 | 948 |
+| Lookups | 5.5 | 33 | 27 | 48 | 138 |
+| Commit, from the append to the assignment | 23 | 74 | 70 | 199 | 809 |
+| of which the shard's commit | 3.6 | 16 | 15 | 25 | 98 |
+| of which the root's commit | 3.7 | 8.4 | | | |
+| A read's version round | 11 | 42 | 34 | 68 | 824 |
+| An ICMP echo | 3.3 | 26 | 22 | 33 | 107 |
+
+**The size of the graph adds nothing that the noise does not cover.** The same steps took as long on 9 million edges. Directly after the load, merges took 0.3 cores on each server, and the echo 4.1 / 37 ms, and a check 49 / 183. Windows of later runs had a p99 of 129 to 256.
+0.4.0 had 27 / 70 ms on other machines, where the one that was sampled had a similar echo and lost as much time. So this run is slower than that one, and cannot tell the release from the hosts. In the turns above, 0.5.0 had 85 to 217.
+
+What broke, none of which had shown on one machine:
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| At 15,000 edges/s, 17% of the payments had their search refused, and 22% of the listings | Over half of the gateways reloaded their filter of bans five times a second, at 1.2 GB/s in all. My first guess was gaps in the root's stream, but they did not follow the relays' groups. One refused page had ended a whole load. | [Fixed](search.md), and run again on the same data: no reloads, three times the reads of nodes, no listing refused. 7.7% of the searches were still refused. |
+| Nine of twelve pauses for a splitting removal timed out | The paused round ended only after the pause had | See [removal-operation.md](removal-operation.md) |
+| Five errors said that a disk is an older copy | Each came from a shard's leader within 140 ms before it learned of its successor, which had the shipment. The origin retried, as it does after any refusal. | The line is a warning, and names both causes. |
+| Leaderships changed 5 to 10 times a second, and 20 times beside the searches | The avoidance of slow servers follows the hosts' stalls. | Its cost and its gain were not separated. |
+| Relays and root replicas ran 2% of the searches | Not examined; probably the clients' hedges | Open |
+
 ## What stands in the way
 
 1. **The machines' own tail.** An echo takes 15 to 40 ms at p99, and no server code is in it. Twice the limit, 14 ms, is below that.
-2. **Six round trips against three.** Lookups beside the commit and parallel commits were bounded at under 7%, or break the recovery checks ([fewer-packets.md](fewer-packets.md)).
-3. **The root's leader,** once the checks are on few servers, and a swap of slow label servers that takes a minute while their slowness changes in seconds.
-4. **Not known:** why 0.5.0 has the faster median on 200 machines. The next run should vary the order, and try one HTTP thread, since a check crosses threads more often than it did.
+2. **Six round trips against three.** Lookups beside the commit and parallel commits were bounded at under 7%, or break the recovery checks ([fewer-packets.md](fewer-packets.md)). Fewer machines in the path [gained nothing](two-tiers.md) while the hops stayed.
+3. **A packet for nearly every node that a search reads.** 1.1 million reads a second took 1.1 million frames, as many as the whole main load. The full rate needs about 18 million reads. Only an index of distances to bans, kept up by the writes, would avoid them.
+4. **The burst** left the servers at 1.0 of their 4 cores, with an echo of 6 / 77 ms. It is bound by the network's tunnels and the closed loop's latency.
