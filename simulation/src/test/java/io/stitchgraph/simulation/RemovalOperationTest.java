@@ -9,7 +9,9 @@ import static io.stitchgraph.simulation.ScriptedRemovals.createStar;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.RemovalRequest;
+import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.Shipment;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.OperationKind;
@@ -22,8 +24,10 @@ import io.stitchgraph.simulation.Remover.Selection;
 import io.stitchgraph.simulation.ScriptedRemovals.Planner;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +43,9 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest;
 class RemovalOperationTest {
     private static final Selection HUB = Selection.selectNodes(List.of("hub"), /* blocks= */ false);
     private static final int LEAF_COUNT = 20;
+
+    /** In this time from the start of a pause, each shard reports writes without a shipment. */
+    private static final Duration SHIPMENT_DELAY = Duration.ofMillis(30);
 
     private ScriptedRemovals removals;
     private ScriptedCluster script;
@@ -198,14 +205,38 @@ class RemovalOperationTest {
     void switchesInItsFirstPauseDuringContinuousWrites(Planner planner) {
         startCluster(planner);
         Remover remover = removals.startRemoval(HUB);
-        for (int index = 0; index < 3000 && !remover.isEnded(); index++) {
-            var _ = script.sendEdge(script.getLeaderId(index % 3), "busy" + index % 7, "busy" + index % 5);
-            script.runFor(Duration.ofNanos(400_000));
-        }
+        writeUntilEnded(remover);
 
         assertThat(remover.isEnded()).isTrue();
         assertThat(script.getCounter("aborted_switches")).isZero();
         checkHubIsRemoved(remover);
+    }
+
+    /** The resent report begins at the shard's cut, so it overlaps the reports that the root holds back. */
+    @Test
+    void switchesInItsFirstPauseIfAReportAfterHeldReportsIsLost() {
+        startCluster(Planner.LOCAL);
+        Remover remover = holdRemoval(HUB, Step.PAUSE);
+        long[] pauseStartNanos = {Long.MAX_VALUE};
+        Set<Integer> shardIdsWithLostReport = new HashSet<>();
+        removals.dropMessages(message -> {
+            long nowNanos = script.cluster.getScheduler().getNanoTime();
+            if (message instanceof CallRequest call && Step.PAUSE.isCall.test(call.groupRequest())) {
+                pauseStartNanos[0] = Math.min(pauseStartNanos[0], nowNanos);
+            }
+            if (nowNanos - SHIPMENT_DELAY.toNanos() < pauseStartNanos[0]) {
+                return message instanceof CallRequest call && call.groupRequest() instanceof Shipment;
+            }
+            return message instanceof RootCommand.Report report
+                    && report.hasShipments()
+                    && shardIdsWithLostReport.add(report.shardId());
+        });
+        writeUntilEnded(remover);
+        removals.stopDropping();
+
+        assertThat(shardIdsWithLostReport).isNotEmpty();
+        checkHubIsRemoved(remover);
+        assertThat(script.getCounter("aborted_switches")).isZero();
     }
 
     @Test
@@ -316,6 +347,14 @@ class RemovalOperationTest {
         Remover remover = removals.startRemoval(selection);
         removals.waitForDrop();
         return remover;
+    }
+
+    /** Writes to every shard until remover has ended, for at most 1.2 s. */
+    private void writeUntilEnded(Remover remover) {
+        for (int index = 0; index < 3000 && !remover.isEnded(); index++) {
+            var _ = script.sendEdge(script.getLeaderId(index % 3), "busy" + index % 7, "busy" + index % 5);
+            script.runFor(Duration.ofNanos(400_000));
+        }
     }
 
     private Call<OperationStatus> sendRemoval(String requestId, RemovalRequest.Selector selector) {

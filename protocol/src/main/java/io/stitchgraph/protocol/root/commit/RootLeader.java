@@ -136,6 +136,9 @@ public final class RootLeader {
     }
 
     public void handleReport(RootCommand.Report report) {
+        if (report.toIndex() > queuedCutIndexes[report.shardId()] && stages.discardHeldReports(report)) {
+            queuedCutIndexes[report.shardId()] = report.fromIndex();
+        }
         if (report.fromIndex() == queuedCutIndexes[report.shardId()] && !appender.isQueueFull()) {
             queuedCutIndexes[report.shardId()] = report.toIndex();
             stages.enqueueReport(report);

@@ -81,6 +81,20 @@ final class StageCoordinator {
         }
     }
 
+    /**
+     * Discards the held reports of a shard if they begin at the fromIndex of replacement, and returns whether it did. A shard
+     * resends only from its cut, so during a pause nothing else can fill a gap after them. They are in no log, so this
+     * equals their loss in the network.
+     */
+    boolean discardHeldReports(RootCommand.Report replacement) {
+        List<RootCommand.Report> reports = heldReports.get(replacement.shardId());
+        if (reports == null || reports.getFirst().fromIndex() != replacement.fromIndex()) {
+            return false;
+        }
+        heldReports.remove(replacement.shardId());
+        return true;
+    }
+
     void endPause() {
         isPaused = false;
         heldReports.values().forEach(reports -> reports.forEach(commandQueue));
