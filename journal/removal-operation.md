@@ -51,6 +51,45 @@ Listed edges that all exist and split nothing need no pause at all, since later 
 
 Switches are not spaced, although the design kept them 100 pauses apart. A client that removes one node after another would wait seconds for each. Waiting removals share a switch instead: 218 removals from 100 concurrent clients took 8 versions.
 
+## Aborted pauses on 181 shards
+
+On 200 noisy machines at 300,000 edges/s, removals that detached a ring of 1,000 nodes took 19 to 36 s. Nine of 12 pauses were aborted, each after its whole timeout of 0.6 to 2 s, and their rounds ended
+0.5 to 1.2 s later. The three successful rounds took 0.5 to 0.6 s, even with a timeout of 2 s. That suggested a round that waits for the end of its own pause.
+
+The first guess was that the pause holds back the origins' statements or the edge version. It holds back neither. **One cause is a gap after the held reports:**
+
+1. The root holds a shard's reports up to index 596, and expects the next from there. The shard's cut stays at 591.
+2. The shard gets no assignment, so it resends from its cut. If an entry commits in the same loop iteration, the resent report (591 to 597) is the only one that has it.
+3. The root drops that report for the overlap, and every later one for the gap, including those with shipments. Outside a pause the cut advances, and the next resend fits. During one it cannot.
+4. No origin gets a confirmation from that shard, so the read of edges waits until the pause has expired.
+
+The indexes are from a simulated trace. A lost or reordered report leaves the same gap. One shard suffices, and all of them resend while the origins wait up to 260 ms for their next round.
+
+| Option | Result |
+| --- | --- |
+| The shard reports new entries before it resends | It leaves the gap of a lost or reordered report. Not built. |
+| **A resent report that begins where the held ones begin, and ends later, replaces them** | Held reports are in no log, so this equals their loss in the network. No format changes. `switchesInItsFirstPauseIfAReportAfterHeldReportsIsLost` fails without it. |
+| A first timeout above 600 ms, or later ones that follow the measured rounds | It cannot help against a gap, and lengthens a pause that fails anyway. It would help a round that is only slow. Not built. |
+| A pause starts the origins' rounds without their interval | It could save up to 260 ms of each pause, and needs a flag in the version update. Not built. |
+
+The simulation used `TrafficMeter` with 200 servers, 181 shards, dedicated relays and 60,000 edges/s. Each end of a link added 0.5 ms on average. Each server was stalled for two thirds of the time,
+in stalls of 1 ms on average, or 6 ms on about a tenth of them. Each removal detached a tree of 501 nodes. Six schedules of stalls ran with both versions:
+
+| Version | Removals | Aborted pauses | Successful pauses | Until `done`, as polled |
+| --- | --- | --- | --- | --- |
+| Before | 40 | 1, with the gap above | 347 to 582 ms | 1.3 to 1.7 s, and 4.5 s with the abort |
+| With the replacement | 40 | 0 | 330 to 545 ms | 1.2 to 1.8 s |
+
+No gap arose with 40 to 140 servers. One abort against none is no evidence of a rate: the evidence is the trace and the test. Simulated iterations take no time, so a timer and a commit should share one more rarely
+than on a busy machine. **The share of the nine real aborts that this explains is unknown,** because the 200 machines were not measured with the change.
+
+**A round that is only slow still aborts,** with and without the change:
+
+- A successful pause on 181 shards is close to the first timeout of 600 ms.
+- With 40 and 100 servers, of which a tenth had just begun to stall for 15 ms at a time, the first removal's round took 1.0 s. Its second pause succeeded, and later rounds took under 0.25 s.
+- With 200 servers that ran for only 0.2 ms between stalls of 2 to 4 ms, at 100,000 edges/s, paused rounds took 2.5 to 3.4 s without any gap, and the plan, which has no pause, 2.3 s. The runs were stopped after two aborts each.
+  A removal cannot switch while every round exceeds the longest timeout of 2 s.
+
 ## Measurements
 
 `docs/internals/removal.md` has the figures. What they show:
