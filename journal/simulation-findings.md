@@ -203,3 +203,9 @@ The injector had counted servers, and now also counts the voters. Script: `Fault
 ## The run after the fixes of retention
 
 Seeds 8100001 to 8102100 all passed on c6338e5f. Seeds 8102001 to 8103500 all passed on 51895982, where the root's replicas send their clocks to a new leader.
+
+## A manifest that a repeated upgrade left unsynced
+
+Seed 9102750 on e20cd2c7 ended with a checkpoint without a manifest, on a single server. The upgrade from 0.3.0 gives each checkpoint one, and had crashed between that file's rename and the directory's sync. The next start saw the manifest,
+skipped the checkpoint, and marked the upgrade as done. A power loss then dropped the rename. A replica with peers would have copied a checkpoint; a single server stayed down. The other steps of the upgrade sync also when they change nothing, and this one now does.
+`CheckpointStoreTest` crashes it at every step.

@@ -120,12 +120,15 @@ public final class CheckpointStore {
         }
     }
 
-    /** Gives a manifest to each checkpoint that has none. Blocks. */
+    /** Gives a durable manifest to each checkpoint that has none. Blocks, and may be repeated after a crash. */
     public static void sealCheckpoints(Platform platform, Directory root) {
         for (String name : root.listNames()) {
             Directory directory = root.openDirectory(name);
             directory.deleteEntry(CheckpointFiles.MANIFEST_NAME + ".tmp");
-            if (!directory.listNames().contains(CheckpointFiles.MANIFEST_NAME)) {
+            if (directory.listNames().contains(CheckpointFiles.MANIFEST_NAME)) {
+                // An earlier process may have crashed between the manifest's rename and its sync.
+                directory.sync();
+            } else {
                 try {
                     CheckpointFiles.sealDirectory(
                             name, FileBinding.computeBinding(platform, name), directory, Map.of());
