@@ -106,3 +106,15 @@ the rebuilt one's 1.11 before it was emptied. Resident memory was 5.0 to 5.3 GB.
 `bin/benchmark-storage local DIR 25000000 4` ran at a tenth of that, on one 8-core machine, at commit a5bca78 plus the load's job. The edge store took 14.2 B for each edge, and all but the log 25.4 B.
 Peaks were 1.00 to 1.14 times the size at rest. A returning server received 1.19 and 1.50 times the disk bytes that it had missed, and a restart took 8.9 s. The fullest server grew by 1.14 times the
 mean under versions that changed the giant. The write p99 was 10 to 14 ms when empty, merging or scrubbing, and 113 ms during a rebuild, whose new JVM shared those cores.
+
+## Disk use and catch-up with each edge in one direction
+
+These single runs of `bin/benchmark-storage` precede the reverse entries of 0.6.0, and were not repeated with them.
+
+| Edges on each server | 25 million, one machine | 250 million, nine machines |
+| --- | --- | --- |
+| All files but the log, for each edge | 25 B | 25 B, with the log |
+| Peak against the size at rest: idle, under repeats, during catch-up | Up to 1.14 | Up to 1.04; repeats not measured |
+| Bytes that a returning server receives, against the disk bytes that it missed | 1.2 to 1.5 | 2.9, with the traffic of the load and an audit |
+| Restart until ready | 9 s | 15 s |
+| Rebuild of an emptied server | 12 s | 144 s, with a write p99 of 1.3 to 1.5 times the usual |
