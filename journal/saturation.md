@@ -142,3 +142,52 @@ The last two steps now run on a thread of their own (`BatchPipeline`), which lea
 The export took 5.7 to 8.7 s in those eight runs, and `curl` read the same stream afterwards in 3.7 to 5.4 s. The command parses each line into a map and writes it again, on 10 to 13 s of CPU time.
 On the shared machine's 8 cores, an export directly after the load took 8.6 s under the profiler, and the next 6.3 s. During the first, the servers' merges of the load's runs had 1,289 samples, and the scans of edges only 305.
 So the export mostly competes with those merges, and passing the reverse entries costs little. Copying the lines unparsed could save about 2 s, but needs a new call in the client that still verifies the counts. It is not built.
+
+## The last round
+
+[Performance](../docs/performance.md) has the release's figures, which replace those above. Every target for rates and p99s remains missed. All runs below are on the quiet machine, except for the profiles of allocations.
+
+### Collections
+
+At the full rate, a second in which no server collected typically had p99s of 6 ms for writes and 2 for reads, and the slowest seconds mostly had a collection. A quarter of the cycles were *proactive* ones, which ZGC starts with most of the heap free.
+These are three alternating runs of 24 s each. The host withheld 3 s in the first row's first run, 13 s in the second row's, and under 1 s in all others.
+
+| Options | Cycles of six servers | Write p99, ms | Read p99 |
+| --- | --- | --- | --- |
+| Proactive cycles | 18, 24, 24 | 11.2, 9.4, 7.8 | 5.3, 4.2, 3.2 |
+| **None, and a major cycle every 120 s** (7aef466f) | 17, 18, 18 | 11.2, 7.5, 7.9 | 4.9, 2.7, 3.0 |
+| That, with the JVM's default inlining | 17, 18, 17 | 7.6, 7.2, 7.3 | 2.9, 2.7, 2.7 |
+
+The number of cycles is certain, and the gain in the p99s is within the variation of runs. The periodic cycle releases native memory, which only a major cycle does. Default inlining was not adopted: it gains about 5%
+in the calm runs, and [doubles the compiler's work](jit-warm-up.md#less-work-for-the-compiler) after a start.
+
+### Allocations
+
+A payment allocated 11.8 KB on three servers. The shares are from single profiles, before on three servers and after on six, so they are approximate.
+
+| Change | Share of allocated bytes before | After |
+| --- | --- | --- |
+| A leader encodes its entries in one reused buffer (a423b9ae) | 5.3% | 2.1% |
+| The filter of repeats writes straight to such a buffer (the same commit) | 4.8% | 1.0% |
+| A shipment is allocated at its exact size (the same commit) | 3.1% | 1.8% |
+| Short shard sets are shared, and two buffers are sized from their content (767db99d) | 5.1% | About 2.4% |
+
+One pair of runs with all of these had a write p99 of 10.1 ms without and 8.0 with, which does not establish a gain. Two changes were not measured alone. A follower keeps 16 MiB of its outbox unrouted (32d0b21a), because routing on
+followers had 1.9% of the samples with long keys. `--version` builds no subcommand (631773ef), and takes 0.41 to 0.60 s against 0.65 to 0.74 in 0.5.0. Other commands also start faster than in 0.5.0, so their regression on the shared machine did not recur.
+
+| Tried or considered | Result |
+| --- | --- |
+| Columns for all payments of a frame | Not built. The HTTP threads allocate 46% of the bytes, and none of their sites has more than 2.2%. So it needs new admission, timeouts and failures for every layer at once. |
+| Log entries as ranges of their frame | Not built. It would save 6% of the bytes, but an entry would retain a frame that the log's limits do not count. |
+| Records that refer to the previous source | Not built. With long keys, logging and replication have about 12% of the samples, so a quarter fewer bytes would gain 3%. A batch could also expand many times when it is routed, and the limits of shipments rest on its encoded size. |
+| Nice 5 for the background workers and the compiler, switched every 4 s in running servers | Three servers on 8 cores, with 500,000 edges/s in batches of 100: read p99 11.4, 13.9, 16.4 ms against 15.6, 18.7, 23.0. At the full rate it was no better: 6.2, 5.2, 5.5 against 2.5, 2.6, 5.0. |
+| The same, also for the foreground workers | 11.9, 10.4, 14.9, and at the full rate 3.0, 1.8, 2.1 |
+| `SCHED_IDLE` for those and the collector | 9.5, 15.3, 12.7, and at the full rate 3.6, 2.3, 3.2 |
+
+The priorities were set from outside, and are not in the history. The second variant is the most promising next step for the p99s and for `bin/compare-peers`. It was not adopted, because its effects on
+fresh searches, on merges at saturation and on a cold start were not measured.
+
+### Long keys and chains
+
+Under the profiler, single runs had 1.14 times 0.5.0's rate with long keys and 1.35 with `chains`. Three later pairs without it had 0.97, 0.91 and 0.76, and 1.16, 0.98 and 0.82, where the host disturbed the last pair.
+So `chains` is level with 0.5.0, and **long keys remain slower.** The guess that they wait for the log was wrong on this machine: the servers used 7.4 of 8 cores. Flushes and merges had 24% of the samples against 9% in 0.5.0, and writing checkpoints' state files 3%.
