@@ -209,3 +209,9 @@ Seeds 8100001 to 8102100 all passed on c6338e5f. Seeds 8102001 to 8103500 all pa
 Seed 9102750 on e20cd2c7 ended with a checkpoint without a manifest, on a single server. The upgrade from 0.3.0 gives each checkpoint one, and had crashed between that file's rename and the directory's sync. The next start saw the manifest,
 skipped the checkpoint, and marked the upgrade as done. A power loss then dropped the rename. A replica with peers would have copied a checkpoint; a single server stayed down. The other steps of the upgrade sync also when they change nothing, and this one now does.
 `CheckpointStoreTest` crashes it at every step.
+
+## A wrong check: a load that skipped an edge counted as its renewal
+
+Seed 9205113 on 281b32fd reported that an expiry had removed an edge which a later load contained. One of its nodes was blocked when that load began to upload, and unblocked shortly after, so the load had skipped the edge, as documented. Its other edge with
+that node was absent too. The check of a load's edges allowed for that, and the checks of expiries and of undone loads did not. They now permit either outcome, only for an edge with a node that was blocked between the load's start and its version. A review
+tightened that: a load whose version is the edge's first has stored it, whatever was blocked.

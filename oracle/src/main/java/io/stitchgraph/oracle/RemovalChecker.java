@@ -265,7 +265,7 @@ final class RemovalChecker {
             } else if (load.version() != undone.version()
                     && load.version() >= firstVersion
                     && load.version() < version) {
-                if (!isUndone(load, version)) {
+                if (!isUndone(load, version) && (load.version() == firstVersion || !mayHaveSkipped(load, edge))) {
                     return Match.NEVER;
                 }
                 match = Match.POSSIBLE;
@@ -293,7 +293,10 @@ final class RemovalChecker {
             } else if (load.version() >= expiry.periodVersion()
                     && load.version() < version
                     && !isUndone(load, version)) {
-                return Match.NEVER;
+                if (!mayHaveSkipped(load, edge)) {
+                    return Match.NEVER;
+                }
+                match = Match.POSSIBLE;
             }
         }
         findings.addCount(match == Match.CERTAIN ? "edges that must expire" : "edges that may expire", 1);
@@ -310,6 +313,11 @@ final class RemovalChecker {
 
     private boolean dependsOnWrites(Edge edge) {
         return hasExpiry || undoneEdges.contains(edge);
+    }
+
+    /** A load skips the edges of a node that is blocked during its upload, also if the block ends before its version. */
+    private boolean mayHaveSkipped(BulkLoad load, Edge edge) {
+        return history.isBlocked(edge, load.startVersion(), load.version());
     }
 
     private boolean isUndone(BulkLoad load, long version) {

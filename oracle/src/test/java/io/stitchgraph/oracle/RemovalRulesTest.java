@@ -145,6 +145,42 @@ class RemovalRulesTest {
                 .hasSize(expectedViolationCount);
     }
 
+    /** Node a is blocked at versions 2 and 3. The edge is loaded at 4 and at 7, and a period starts at 5. */
+    @ParameterizedTest
+    @CsvSource({"true, 3, 0", "true, 4, 1", "false, 3, 0", "false, 4, 1"})
+    void requiresLoadToKeepEdgeUnlessBlockOverlapsItsUpload(
+            boolean isExpiry, long loadStartVersion, int expectedViolationCount) {
+        var history = new StoredHistory(new FinalGraph(findings));
+        history.addRemovals(List.of(createRemoval(new Removal.Nodes(Set.of("a"), true), 2, 0)), createExport(4));
+        history.addUnblock(List.of("a"), 3);
+        Removal.Selector selector = isExpiry ? new Removal.Expiry(5, 100) : new Removal.Load(Set.of(EDGE), 4);
+        history.addRemovals(List.of(createRemoval(selector, 9, 1)), new FinalGraph(findings));
+        var oracle = new Oracle(history, findings);
+
+        oracle.checkBulkLoad(new BulkLoad(List.of(EDGE), BulkLoad.State.DONE, 3, 4), "first load");
+        oracle.checkBulkLoad(new BulkLoad(List.of(EDGE), BulkLoad.State.DONE, 6, 7, loadStartVersion), "second load");
+        oracle.finishWriteChecks();
+
+        assertThat(violations)
+                .filteredOn(violation -> violation.contains("must keep this edge"))
+                .hasSize(expectedViolationCount);
+    }
+
+    @Test
+    void requiresLoadThatAddedEdgeToKeepItAlthoughBlockOverlapsItsUpload() {
+        var history = new StoredHistory(new FinalGraph(findings));
+        history.addRemovals(List.of(createRemoval(new Removal.Nodes(Set.of("a"), true), 2, 0)), createExport(4));
+        history.addUnblock(List.of("a"), 3);
+        history.addRemovals(List.of(createRemoval(new Removal.Load(Set.of(EDGE), 7), 9, 1)), new FinalGraph(findings));
+        var oracle = new Oracle(history, findings);
+
+        oracle.checkBulkLoad(new BulkLoad(List.of(EDGE), BulkLoad.State.DONE, 3, 4, 2), "first load");
+        oracle.checkBulkLoad(new BulkLoad(List.of(EDGE), BulkLoad.State.DONE, 6, 7), "undone load");
+        oracle.finishWriteChecks();
+
+        assertThat(violations).anyMatch(violation -> violation.contains("must keep this edge"));
+    }
+
     private static Removal createRemoval(Removal.Selector selector, long version, long removedEdgeCount) {
         return new Removal(selector, false, new Outcome(10, 20, 0, 0, version), 12, removedEdgeCount);
     }
