@@ -514,3 +514,20 @@ are as before. From 20 servers up the safety rules are the same, but the check i
 stride, progress is required for each server and each shard but not each pair, and only one server in a stride repeats the
 final pinned reads. It was introduced after a run with 200 servers at the full load gave no verdict. So the pass with 200
 servers does not replace a check at full strictness.
+
+## Release 0.6.0
+
+A tester who wrote none of the code built a recorder and a checker of their own, for HTTP and the gRPC stream, with searches, removals, blocks, retention, erasure, the change feed and a standby. It first detected 13 planted defects.
+It had missed two of them, a missed split and an early trim of the outbox, until removals of bridges and a run of six servers were added. `checker/defects/run` detected all 12 of its own on b87e527d.
+
+Thirteen histories of 3 to 50 servers had 326,000 answered calls and 234 faults, including power losses that drop unsynced writes. The machine was overloaded, so they had only 50 to 200 calls a second, and checked no promise about time.
+
+| Find | Outcome |
+| --- | --- |
+| A version that was acknowledged just after an election of the root got the time of the next election, so reads by time omitted it | Fixed in 51895982 |
+| The expiry of a node that was never banned fences a ban with an earlier `basedOnVersion` | Open. The response names the skipped node. A fix needs the label index to record why a node was removed. |
+
+The same check passed on 281b32fd, after the last change to the servers, with 3, 6 and 50 servers. In the run of six, its model of one disk differed from the real files, so that run's power losses are weaker evidence.
+
+A second tester upgraded 11 data sets of 0.3.0, 0.4.0 and 0.5.0 with up to 2.1 million edges, and compared 286 recorded versions. All matched, and the new features worked on the old data. The examples of 0.5.0's manual ran, and so did the package outside
+the checkout. Four of those upgrades, the examples and the package passed again on 281b32fd. That tester found that the documented way back to an earlier release failed for exports with reasons or blocks, and two changes of the Java client without an upgrade step. The manual now has all three.
