@@ -121,7 +121,7 @@ class ReleasedMigrationTest {
                 "every server knows the cluster version",
                 Duration.ofSeconds(5),
                 () -> cluster.getStatuses().stream()
-                        .allMatch(status -> status.clusterVersion() == ClusterVersionRange.SUPPORTED.min()));
+                        .allMatch(status -> status.clusterVersion() == ClusterVersionRange.SUPPORTED.max()));
     }
 
     private static Call<Components> sendRead(RecordingClient client, int serverId) {

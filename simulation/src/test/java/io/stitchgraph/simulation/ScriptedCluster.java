@@ -3,6 +3,7 @@ package io.stitchgraph.simulation;
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
@@ -55,6 +56,26 @@ final class ScriptedCluster {
         cluster.waitUntilReady();
         runFor(Duration.ofSeconds(3)); // Leadership moves to the preferred servers.
         firstVersion = cluster.getStatuses().getFirst().version();
+    }
+
+    /** Returns a cluster that runs at the previous release's cluster version until {@link #finalizeUpgrade}. */
+    static ScriptedCluster createBeforeFinalization(long seed, int serverCount, int shardCount) {
+        return new ScriptedCluster(new ClusterSettings(
+                        seed, shardCount, GraphCluster.createAddresses(serverCount), WINDOW_ENTRY_COUNT, 8, 4096, 25, 0)
+                .withFirstClusterVersion(ClusterVersionRange.SUPPORTED.min()));
+    }
+
+    Call<Integer> sendFinalization() {
+        return client.sendCall(
+                "finalizeUpgrade",
+                0,
+                DEFAULT_TIMEOUT_MILLIS,
+                (service, callback) -> service.finalizeUpgrade(DEFAULT_TIMEOUT_MILLIS, callback));
+    }
+
+    /** Returns the new cluster version. */
+    int finalizeUpgrade() {
+        return client.retryCall(this::sendFinalization);
     }
 
     void runFor(Duration duration) {

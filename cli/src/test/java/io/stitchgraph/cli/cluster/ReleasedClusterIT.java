@@ -78,7 +78,7 @@ class ReleasedClusterIT {
                     0);
             cluster.startServers();
 
-            cluster.waitForStatus(2, status -> status.getClusterVersion() == 6);
+            cluster.waitForStatus(2, status -> status.getClusterVersion() == 7);
             try (StitchgraphClient client = cluster.openClient(0)) {
                 checkPayment(client);
             }

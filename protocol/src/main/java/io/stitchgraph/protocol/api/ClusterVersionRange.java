@@ -8,8 +8,11 @@ import io.stitchgraph.platform.ByteWriter;
  * formats the servers write. docs/internals/formats.md says how to change a format.
  */
 public record ClusterVersionRange(int min, int max) {
+    /** The cluster version from which the formats of release 0.7.0 may be written. */
+    public static final int RELEASE_070 = 7;
+
     /** The range of this release. Release 0.6.0 has introduced cluster version 6. */
-    public static final ClusterVersionRange SUPPORTED = new ClusterVersionRange(6, 6);
+    public static final ClusterVersionRange SUPPORTED = new ClusterVersionRange(6, RELEASE_070);
 
     /** Throws {@link UnsupportedClusterVersionException} if clusterVersion is above the range of this release. */
     public static void requireSupport(int clusterVersion) {

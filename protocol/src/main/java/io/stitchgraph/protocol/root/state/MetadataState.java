@@ -23,7 +23,10 @@ import java.util.stream.Stream;
 /** The part of the root's replicated state that maintains the {@link ClusterMetadata} and holds the operations. Owned by the event loop. */
 final class MetadataState {
     /** Format 1 has no cluster version. */
-    private static final int FORMAT_VERSION = 2;
+    private static final int RELEASE_060_FORMAT_VERSION = 2;
+
+    /** Written from cluster version 7. */
+    private static final int FORMAT_VERSION = 3;
 
     /** The sequence number of each home shard's last label at version. */
     private record LabelCounts(long version, int[] sequences) {
@@ -88,7 +91,9 @@ final class MetadataState {
     }
 
     void encode(ByteWriter writer) {
-        metadata.encode(writer.writeByte(FORMAT_VERSION));
+        int formatVersion =
+                clusterVersion < ClusterVersionRange.RELEASE_070 ? RELEASE_060_FORMAT_VERSION : FORMAT_VERSION;
+        metadata.encode(writer.writeByte(formatVersion));
         writer.writeList(List.copyOf(recentCounts), LabelCounts::encode);
         recoveryState.encode(writer);
         operations.encode(writer);
