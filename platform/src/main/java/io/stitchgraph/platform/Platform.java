@@ -21,7 +21,8 @@ public record Platform(
         String clusterId,
         DiskBudget diskBudget,
         CacheBudget cacheBudget,
-        StepDurations stepDurations) {
+        StepDurations stepDurations,
+        Knobs knobs) {
     public Platform(
             EventLoop loop,
             Network network,
@@ -42,7 +43,8 @@ public record Platform(
                 clusterId,
                 new DiskBudget(dataDirectory),
                 new CacheBudget(),
-                new StepDurations());
+                new StepDurations(),
+                Knobs.DEFAULTS);
     }
 
     /** Returns the platform of another loop of this server. That loop must not use the network, files or budgets of disk and cache. */
@@ -58,7 +60,24 @@ public record Platform(
                 clusterId,
                 diskBudget,
                 cacheBudget,
-                stepDurations);
+                stepDurations,
+                knobs);
+    }
+
+    public Platform withKnobs(Knobs newKnobs) {
+        return new Platform(
+                loop,
+                network,
+                dataDirectory,
+                marker,
+                memory,
+                random,
+                epochMillis,
+                clusterId,
+                diskBudget,
+                cacheBudget,
+                stepDurations,
+                newKnobs);
     }
 
     public Platform withNetwork(Network newNetwork) {
@@ -73,6 +92,7 @@ public record Platform(
                 clusterId,
                 diskBudget,
                 cacheBudget,
-                stepDurations);
+                stepDurations,
+                knobs);
     }
 }

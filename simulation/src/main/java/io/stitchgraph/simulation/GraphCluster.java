@@ -2,6 +2,7 @@ package io.stitchgraph.simulation;
 
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
 import io.stitchgraph.protocol.api.ClusterSettings;
@@ -55,6 +56,7 @@ final class GraphCluster {
     private @Nullable Duration replacementDelay;
     private boolean hasIndirectRoutes = true;
     private int checkLoopCount;
+    private Knobs knobs = Knobs.DEFAULTS;
 
     /** Starts the founding servers. */
     GraphCluster(long seed, ClusterSettings settings) {
@@ -114,6 +116,11 @@ final class GraphCluster {
         replacementDelay = delay;
     }
 
+    /** Applies to the servers whose start has yet to run, which at first are all. */
+    void setKnobs(Knobs knobs) {
+        this.knobs = knobs;
+    }
+
     /** While this is false, no frame passes through a third server, so a blocked or slow link is not bypassed. */
     void setIndirectRoutes(boolean isEnabled) {
         hasIndirectRoutes = isEnabled;
@@ -154,7 +161,8 @@ final class GraphCluster {
             previous.listActivities().forEach(activity -> countActivity("stops_in_", activity));
         }
         server.execute(() -> {
-            var protocolServer = ProtocolServer.start(platform, settings, serverId, foundingIds.contains(serverId));
+            var protocolServer =
+                    ProtocolServer.start(platform.withKnobs(knobs), settings, serverId, foundingIds.contains(serverId));
             if (replacementDelay != null) {
                 protocolServer.setReplacementDelay(replacementDelay);
             }

@@ -2,6 +2,7 @@ package io.stitchgraph.simulation;
 
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 
+import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.Components;
@@ -50,7 +51,12 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(ClusterSettings settings, int checkLoopCount) {
+        this(settings, checkLoopCount, Knobs.DEFAULTS);
+    }
+
+    ScriptedCluster(ClusterSettings settings, int checkLoopCount, Knobs knobs) {
         cluster = new GraphCluster(settings.hashSeed(), settings, checkLoopCount);
+        cluster.setKnobs(knobs);
         cluster.setIndirectRoutes(false); // A script's fault on a link must take effect as written.
         client = new RecordingClient(cluster);
         cluster.waitUntilReady();
@@ -60,9 +66,28 @@ final class ScriptedCluster {
 
     /** Returns a cluster that runs at the previous release's cluster version until {@link #finalizeUpgrade}. */
     static ScriptedCluster createBeforeFinalization(long seed, int serverCount, int shardCount) {
-        return new ScriptedCluster(new ClusterSettings(
-                        seed, shardCount, GraphCluster.createAddresses(serverCount), WINDOW_ENTRY_COUNT, 8, 4096, 25, 0)
-                .withFirstClusterVersion(ClusterVersionRange.SUPPORTED.min()));
+        return createWithKnobs(
+                seed,
+                serverCount,
+                shardCount,
+                Map.of(ClusterVersionRange.FIRST_VERSION_KNOB, ClusterVersionRange.SUPPORTED.min()));
+    }
+
+    /** Returns a cluster in which the {@link Knobs} of valuesByName have those values. */
+    static ScriptedCluster createWithKnobs(
+            long seed, int serverCount, int shardCount, Map<String, Integer> valuesByName) {
+        return new ScriptedCluster(
+                new ClusterSettings(
+                        seed,
+                        shardCount,
+                        GraphCluster.createAddresses(serverCount),
+                        WINDOW_ENTRY_COUNT,
+                        8,
+                        4096,
+                        25,
+                        0),
+                0,
+                (name, _, defaultValue) -> valuesByName.getOrDefault(name, defaultValue));
     }
 
     Call<Integer> sendFinalization() {

@@ -13,8 +13,6 @@ import java.util.List;
  * @param relayThreshold the server count from which traffic to and from the root goes through relays
  * @param dedicatedThreshold the machine count from which the relays and the root's replicas host no shards, or 0 for
  *     never
- * @param firstClusterVersion the cluster version that the root logs if it has none. Only a simulation of an upgrade that is not yet
- *     finalized has less than the highest.
  */
 public record ClusterSettings(
         long hashSeed,
@@ -24,31 +22,9 @@ public record ClusterSettings(
         int heavyThreshold,
         int checkpointBytes,
         int relayThreshold,
-        int dedicatedThreshold,
-        int firstClusterVersion) {
+        int dedicatedThreshold) {
     public static final int DEFAULT_RELAY_THRESHOLD = 49;
     public static final int DEFAULT_DEDICATED_THRESHOLD = 100;
-
-    public ClusterSettings(
-            long hashSeed,
-            int shardCount,
-            List<ServerAddress> foundingServers,
-            int windowEntryCount,
-            int heavyThreshold,
-            int checkpointBytes,
-            int relayThreshold,
-            int dedicatedThreshold) {
-        this(
-                hashSeed,
-                shardCount,
-                foundingServers,
-                windowEntryCount,
-                heavyThreshold,
-                checkpointBytes,
-                relayThreshold,
-                dedicatedThreshold,
-                ClusterVersionRange.SUPPORTED.max());
-    }
 
     public static ClusterSettings createDefault(long hashSeed, int shardCount, List<ServerAddress> foundingServers) {
         return new ClusterSettings(
@@ -60,19 +36,6 @@ public record ClusterSettings(
                 32 << 20,
                 DEFAULT_RELAY_THRESHOLD,
                 DEFAULT_DEDICATED_THRESHOLD);
-    }
-
-    public ClusterSettings withFirstClusterVersion(int clusterVersion) {
-        return new ClusterSettings(
-                hashSeed,
-                shardCount,
-                foundingServers,
-                windowEntryCount,
-                heavyThreshold,
-                checkpointBytes,
-                relayThreshold,
-                dedicatedThreshold,
-                clusterVersion);
     }
 
     public SummaryRotation createSummaryRotation() {

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.api;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.Knobs;
 
 /**
  * The cluster versions at which a server can run. The <em>cluster version</em> is a number in the root's log that decides which
@@ -13,6 +14,8 @@ public record ClusterVersionRange(int min, int max) {
 
     /** The range of this release. Release 0.6.0 has introduced cluster version 6. */
     public static final ClusterVersionRange SUPPORTED = new ClusterVersionRange(6, RELEASE_070);
+
+    public static final String FIRST_VERSION_KNOB = "firstClusterVersion";
 
     /** Throws {@link UnsupportedClusterVersionException} if clusterVersion is above the range of this release. */
     public static void requireSupport(int clusterVersion) {
@@ -29,6 +32,11 @@ public record ClusterVersionRange(int min, int max) {
 
     public ByteWriter encode(ByteWriter writer) {
         return writer.writeVarint(min).writeVarint(max);
+    }
+
+    /** Returns the version at which a cluster starts. Below the highest, a simulation runs like an upgrade that is not finalized. */
+    public int selectFirstVersion(Knobs knobs) {
+        return knobs.getValue(FIRST_VERSION_KNOB, min, max);
     }
 
     public boolean overlaps(ClusterVersionRange other) {

@@ -5,6 +5,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -93,8 +94,8 @@ public final class RootLeader {
                     context.platform().random().nextLong() & ClusterMetadata.IdEpoch.TAG_MASK));
         }
         if (state.getClusterVersion() == 0) {
-            enqueueCommand(
-                    new RootCommand.RaiseClusterVersion(context.settings().firstClusterVersion()));
+            enqueueCommand(new RootCommand.RaiseClusterVersion(ClusterVersionRange.SUPPORTED.selectFirstVersion(
+                    context.platform().knobs())));
         }
         if (state.getVersion() == 0) {
             // A cluster that replaces an earlier one must refuse that one's versions, like those of a lost history.
