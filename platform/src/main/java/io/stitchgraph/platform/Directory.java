@@ -12,7 +12,10 @@ public interface Directory {
     /** The alignment of the position and length of writes to a file from {@link #openLogFile}. */
     int BLOCK_SIZE = 4096;
 
-    /** Opens a file for reading and writing, and creates it if it is absent. */
+    /**
+     * Opens a file for reading and writing, and creates it if it is absent. The result may reopen its path at any time, so it must
+     * not be used after that path has been renamed, replaced or deleted.
+     */
     DiskFile openFile(String name);
 
     /** Like {@link #openFile}, for aligned writes that are each followed by a sync. May bypass the page cache. */
@@ -32,10 +35,7 @@ public interface Directory {
     /** Renames a file or subdirectory atomically. An existing target file is replaced. */
     void renameEntry(String name, String newName);
 
-    /**
-     * Renames a file atomically and durably. It releases the space of the file that it replaces like {@link #deleteEntry},
-     * so that one must not be read afterwards.
-     */
+    /** Renames a file atomically and durably. It releases the space of the file that it replaces like {@link #deleteEntry}. */
     default void replaceFile(String name, String newName) {
         renameEntry(name, newName);
         sync();
@@ -59,10 +59,7 @@ public interface Directory {
         }
     }
 
-    /**
-     * Deletes a file, or a subdirectory with its contents, if it exists. An open file must not be read after its last
-     * name has been deleted.
-     */
+    /** Deletes a file, or a subdirectory with its contents, if it exists. */
     void deleteEntry(String name);
 
     void sync();

@@ -1,5 +1,6 @@
 package io.stitchgraph.server;
 
+import io.stitchgraph.server.platform.FileDirectory;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonLocation;
@@ -58,7 +59,7 @@ public final class JsonFiles {
         }
     }
 
-    /** Creates or replaces the file atomically. */
+    /** Creates or replaces the file atomically and durably. */
     public static void writeFile(Path file, Object value) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         Files.writeString(
@@ -68,6 +69,7 @@ public final class JsonFiles {
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.DSYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        FileDirectory.open(file.resolveSibling(".")).sync();
     }
 
     /** Reuses the blocks of an existing file. Unlike {@link #writeFile}, it is not atomic. */

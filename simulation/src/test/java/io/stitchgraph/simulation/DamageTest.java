@@ -98,7 +98,7 @@ class DamageTest {
     void repairsRunFilesThatAreDeletedWhileRunning(String pathRegex) {
         assertThat(editDisk(0).listPaths(pathRegex)).isNotEmpty();
         // As on a real disk, the open files stay readable.
-        editDisk(0).listPaths(pathRegex).forEach(editDisk(0)::unlinkFile);
+        editDisk(0).listPaths(pathRegex).forEach(editDisk(0)::deleteFile);
         writeEdges(300);
         cluster.waitUntilReady();
         assertThat(script.getCounter("repaired_files")).isPositive().isEqualTo(script.getCounter("damaged_files"));
@@ -150,7 +150,7 @@ class DamageTest {
             }
             if (index % 250 == 0 && index >= 500) {
                 List<String> paths = editDisk(0).listPaths(pathRegex);
-                paths.forEach(editDisk(0)::unlinkFile);
+                paths.forEach(editDisk(0)::deleteFile);
                 deletedCount += paths.size();
             }
         }
@@ -185,7 +185,7 @@ class DamageTest {
         String path = findLargestFile(0, SHARD_CHECKPOINT + "shared-labels-.*");
         byte[] content = editor.readFile(path);
         // The history has its own link to the intact file.
-        editor.unlinkFile(path);
+        editor.deleteFile(path);
         editor.writeFile(path, content);
         editor.flipBit(path, 0.5);
         editor.listPaths(SHARD_CHECKPOINT + "manifest").forEach(editor::deleteFile);
@@ -268,7 +268,7 @@ class DamageTest {
             for (int serverId = 0; index == 200 && serverId < 3; serverId++) {
                 List<String> paths = editDisk(serverId).listPaths("scratch/.*/shared-backlog-.*");
                 assertThat(paths).isNotEmpty();
-                paths.forEach(editDisk(serverId)::unlinkFile);
+                paths.forEach(editDisk(serverId)::deleteFile);
             }
         }
         stopAll();

@@ -1,5 +1,6 @@
 package io.stitchgraph.simulation;
 
+import java.util.Arrays;
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static io.stitchgraph.simulation.ScriptedRemovals.TIMEOUT;
 import static io.stitchgraph.simulation.ScriptedRemovals.createEdge;
@@ -94,6 +95,41 @@ class RetentionTest {
         }
         script.getServer(2).resume();
         waitForEnd(retainer);
+        restartAndAudit();
+    }
+
+    /** Release 0.6.0 created the suffix's former name again, and appended to that file at the history's positions. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void opensHistoryThatRelease060HasSplitOverTwoFiles(boolean hasLaterBlocks) {
+        runRetention(removals.writeEdges(createStar("hub:", 30)));
+        removals.writeEdges(createStar("before:", 30));
+        script.runFor(Duration.ofSeconds(2));
+        List<Map<String, Long>> splitPositions = script.cluster.getServerIds().stream()
+                .map(serverId -> script.getServer(serverId).getDisk().getFileSizes())
+                .toList();
+        if (hasLaterBlocks) {
+            removals.writeEdges(createStar("after:", 30));
+            script.runFor(Duration.ofSeconds(2));
+        }
+        for (int serverId : script.cluster.getServerIds()) {
+            script.getServer(serverId).crash();
+            var disk = new DiskEditor(script.getServer(serverId).getDisk());
+            List<String> markerPaths = disk.listPaths("history/.*/base-.*");
+            assertThat(markerPaths).hasSize(3);
+            for (String markerPath : markerPaths) {
+                String path = markerPath.replaceFirst("base-.*", "deltas");
+                int position = Math.toIntExact(splitPositions.get(serverId).get(path));
+                byte[] content = disk.readFile(path);
+                disk.writeFile(path, Arrays.copyOf(content, position));
+                Arrays.fill(content, 0, position, (byte) 0);
+                disk.writeFile(
+                        markerPath.replaceFirst("base-([0-9]+)-.*", "deltas-$1"),
+                        hasLaterBlocks ? content : new byte[0]);
+                disk.writeFile(markerPath + ".bak", new byte[0]);
+            }
+        }
+        restartServers();
         restartAndAudit();
     }
 

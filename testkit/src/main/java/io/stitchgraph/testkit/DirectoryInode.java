@@ -71,12 +71,6 @@ final class DirectoryInode implements Inode {
         });
     }
 
-    boolean containsFile(FileInode file) {
-        return entries.values().stream()
-                .anyMatch(inode -> inode.equals(file)
-                        || (inode instanceof DirectoryInode directory && directory.containsFile(file)));
-    }
-
     private void applyChange(Consumer<Map<String, Inode>> change) {
         change.accept(entries);
         unsyncedChanges.add(change);

@@ -50,18 +50,15 @@ public record DiskEditor(SimulatedDisk disk) {
         writeFile(path, content);
     }
 
+    /** The open handles of a running server can still use the file. */
     public void deleteFile(String path) {
+        FileInode file = disk.collectFiles().get(path);
+        if (file != null) {
+            file.isUnlinkedExternally = true;
+        }
         Directory parent = openParent(path);
         parent.deleteEntry(getName(path));
         parent.sync();
-    }
-
-    /** Like {@link #deleteFile}, except that the open handles of a running server can still read the file. */
-    public void unlinkFile(String path) {
-        Directory deletedFiles = disk.openRoot().openDirectory("deleted-" + Integer.toHexString(path.hashCode()));
-        openParent(path).linkFile(getName(path), deletedFiles);
-        deletedFiles.renameEntry(getName(path), "content");
-        deleteFile(path);
     }
 
     private Directory openParent(String path) {

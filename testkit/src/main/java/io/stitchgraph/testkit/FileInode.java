@@ -25,8 +25,8 @@ final class FileInode implements Inode {
     private Content durable = new Content();
     private long unsyncedTruncationSize = NOT_TRUNCATED;
 
-    /** Counts how often the file has lost its last name, which a power loss can restore. */
-    int deletionCount;
+    /** True after a {@link DiskEditor} has deleted one of its names. */
+    boolean isUnlinkedExternally;
 
     long getSize() {
         return current.size;

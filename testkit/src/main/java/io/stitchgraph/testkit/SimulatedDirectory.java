@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A handle that names a directory by its path, as a real one does: it does not follow a rename. */
 final class SimulatedDirectory implements Directory {
@@ -96,9 +97,6 @@ final class SimulatedDirectory implements Directory {
         }
         disk.countOperation();
         resolvePath().removeEntry(name, inode);
-        if (inode instanceof FileInode file && !disk.getRoot().containsFile(file)) {
-            file.deletionCount++;
-        }
     }
 
     @Override
@@ -113,7 +111,13 @@ final class SimulatedDirectory implements Directory {
         if (!resolvePath().getEntries().containsKey(name)) {
             createEntry(name, FileInode::new);
         }
-        return new SimulatedFile(disk, generation, getPath(name), getFile(name), alignment);
+        FileInode file = getFile(name);
+        return new SimulatedFile(disk, generation, getPath(name), file, alignment, () -> findEntry(name) == file);
+    }
+
+    private @Nullable Inode findEntry(String name) {
+        DirectoryInode directory = findDirectory();
+        return directory == null ? null : directory.getEntries().get(name);
     }
 
     private void createEntry(String name, Supplier<Inode> inode) {
@@ -142,11 +146,19 @@ final class SimulatedDirectory implements Directory {
     }
 
     private DirectoryInode resolvePath() {
+        DirectoryInode directory = findDirectory();
+        if (directory == null) {
+            throw createEntryFailure(String.join("/", path), "No such directory");
+        }
+        return directory;
+    }
+
+    private @Nullable DirectoryInode findDirectory() {
         disk.checkHandle(generation);
         DirectoryInode directory = disk.getRoot();
         for (String name : path) {
             if (!(directory.getEntries().get(name) instanceof DirectoryInode child)) {
-                throw createEntryFailure(String.join("/", path), "No such directory");
+                return null;
             }
             directory = child;
         }

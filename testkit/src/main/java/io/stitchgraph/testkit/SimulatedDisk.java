@@ -273,7 +273,7 @@ public final class SimulatedDisk {
         return new UncheckedIOException(new IOException(name + ": " + reason));
     }
 
-    private Map<String, FileInode> collectFiles() {
+    Map<String, FileInode> collectFiles() {
         Map<String, FileInode> files = new TreeMap<>();
         root.collectFiles("", files);
         return files;

@@ -3,24 +3,25 @@ package io.stitchgraph.testkit;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 
-/** An open file. It rejects use after close, misaligned writes, and reads after its deletion. */
+/** An open file. It rejects use after close, misaligned writes, and use after its name has gone, because a real one may reopen its path. */
 final class SimulatedFile implements DiskFile {
     private final SimulatedDisk disk;
     private final int generation;
     private final String path;
     private final FileInode inode;
     private final int alignment;
-    private final int deletionCount;
+    private final BooleanSupplier hasName;
     private boolean isClosed;
 
-    SimulatedFile(SimulatedDisk disk, int generation, String path, FileInode inode, int alignment) {
+    SimulatedFile(SimulatedDisk disk, int generation, String path, FileInode inode, int alignment, BooleanSupplier hasName) {
         this.disk = disk;
         this.generation = generation;
         this.path = path;
         this.inode = inode;
         this.alignment = alignment;
-        deletionCount = inode.deletionCount;
+        this.hasName = hasName;
     }
 
     @Override
@@ -32,9 +33,6 @@ final class SimulatedFile implements DiskFile {
     @Override
     public void read(long position, ByteBuffer target) {
         checkOpen();
-        if (inode.deletionCount != deletionCount) {
-            throw new IllegalStateException("file " + path + " was read after its last name was deleted");
-        }
         if (target.hasRemaining() && position + target.remaining() > getSize()) {
             throw new CorruptDataException("file %s has size=%d, too short for position=%d and length=%d"
                     .formatted(path, inode.getSize(), position, target.remaining()));
@@ -79,6 +77,9 @@ final class SimulatedFile implements DiskFile {
         disk.checkHandle(generation);
         if (isClosed) {
             throw SimulatedDisk.createFailure(path, "File is closed");
+        }
+        if (!inode.isUnlinkedExternally && !hasName.getAsBoolean()) {
+            throw new IllegalStateException("file " + path + " was used after it was renamed or deleted");
         }
     }
 }

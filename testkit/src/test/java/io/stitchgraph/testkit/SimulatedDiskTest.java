@@ -24,15 +24,14 @@ class SimulatedDiskTest {
     private final SimulatedServer server = new SimulatedCluster(1).getServer(1);
 
     @Test
-    void rejectsReadAfterTheLastNameIsDeleted() {
+    void rejectsUseAfterTheOpenedNameIsGone() {
         Directory directory = server.start().dataDirectory();
-        DiskFile file = directory.openFile("data");
-        file.write(0, ByteBuffer.allocate(1));
+        DiskFile deleted = directory.openFile("data");
+        DiskFile renamed = directory.openFile("copy");
         directory.linkFile("data", directory.openDirectory("checkpoint"));
-        directory.deleteEntry("data");
-        file.read(0, ByteBuffer.allocate(1));
-        directory.deleteEntry("checkpoint");
-        assertThatThrownBy(() -> file.read(0, ByteBuffer.allocate(1))).hasMessageContaining("last name was deleted");
+        directory.renameEntry("copy", "data");
+        assertThatThrownBy(deleted::getSize).hasMessageContaining("used after it was renamed or deleted");
+        assertThatThrownBy(renamed::sync).hasMessageContaining("used after it was renamed or deleted");
     }
 
     @Test

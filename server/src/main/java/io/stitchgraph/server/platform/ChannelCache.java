@@ -4,8 +4,13 @@ import io.stitchgraph.platform.FileDescriptors;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -13,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the descriptors of open data files, whose number grows with the replicas and their edges. Above maxOpenCount
- * the least recently used channels are closed, and their next call opens the path again. A channel stays open during a
+ * the least recently used channels are closed, and their next call opens the path again, and fails unless that names the same file. A channel stays open during a
  * call, and from a write to the next sync, because only an open descriptor is certain to learn of a failed write-back.
  * Thread-safe.
  */
@@ -43,7 +48,7 @@ final class ChannelCache {
         this.maxOpenCount = maxOpenCount;
     }
 
-    /** Opens path now, and with the same options after each eviction. */
+    /** Opens path now, and after each eviction with the same options except CREATE. */
     Handle openHandle(Path path, Set<OpenOption> options) throws IOException {
         var handle = new Handle(path, options);
         handle.callChannel(Access.READ, _ -> true);
@@ -62,10 +67,11 @@ final class ChannelCache {
                 : null;
     }
 
-    /** One open file. Its own lock guards isClosed and opening. The cache's lock guards the rest, and covers no I/O. */
+    /** One open file. Its own lock guards isClosed, options, fileKey and opening. The cache's lock guards the rest, and covers no I/O. */
     final class Handle {
         private final Path path;
         private final Set<OpenOption> options;
+        private @Nullable Object fileKey;
         private @Nullable FileChannel channel;
         private int callCount;
         private long writeCount;
@@ -74,7 +80,7 @@ final class ChannelCache {
 
         private Handle(Path path, Set<OpenOption> options) {
             this.path = path;
-            this.options = options;
+            this.options = new HashSet<>(options);
         }
 
         <T> T callChannel(Access access, ChannelCall<T> call) throws IOException {
@@ -84,14 +90,17 @@ final class ChannelCache {
                 callCount++;
                 previousWriteCount = writeCount;
             }
+            boolean isSynced = false;
             try {
-                return call.call(openChannel());
+                T result = call.call(openChannel());
+                isSynced = access == Access.SYNC;
+                return result;
             } finally {
                 synchronized (ChannelCache.this) {
                     if (access == Access.WRITE) {
                         writeCount++;
-                    } else if (access == Access.SYNC) {
-                        syncedWriteCount = previousWriteCount;
+                    } else if (isSynced) {
+                        syncedWriteCount = Math.max(syncedWriteCount, previousWriteCount);
                     }
                     if (--callCount == 0 && channel != null && writeCount == syncedWriteCount) {
                         idleHandles.add(this);
@@ -117,13 +126,29 @@ final class ChannelCache {
                     return channel;
                 }
             }
-            FileChannel opened = FileChannel.open(path, options);
+            FileChannel opened = openSameFile();
             synchronized (ChannelCache.this) {
                 channel = opened;
                 openCount++;
             }
             evictChannels();
             return opened;
+        }
+
+        private FileChannel openSameFile() throws IOException {
+            FileChannel opened = FileChannel.open(path, options);
+            try {
+                Object openedKey = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+                if (fileKey != null && !fileKey.equals(openedKey)) {
+                    throw new NoSuchFileException(path.toString(), null, "another file has replaced the one that was opened");
+                }
+                fileKey = openedKey;
+                options.remove(StandardOpenOption.CREATE);
+                return opened;
+            } catch (IOException failure) {
+                opened.close();
+                throw failure;
+            }
         }
 
         private @Nullable FileChannel detachChannel() {

@@ -1,5 +1,6 @@
 package io.stitchgraph.server.platform;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -39,7 +40,24 @@ final class SpaceReclaimer {
             new DefaultThreadFactory("reclaim", true),
             new ThreadPoolExecutor.CallerRunsPolicy());
 
+    private static final int LINK_COUNTER_COUNT = 1024;
+
+    // The calls of createLink, by the hash of the file's name.
+    private static final AtomicLongArray STARTED_LINK_COUNTS = new AtomicLongArray(LINK_COUNTER_COUNT);
+    private static final AtomicLongArray FINISHED_LINK_COUNTS = new AtomicLongArray(LINK_COUNTER_COUNT);
+
     private SpaceReclaimer() {}
+
+    /** Creates a hard link to the file at path. A concurrent {@link #removeName} then does not truncate that file. */
+    static void createLink(Path link, Path path) throws IOException {
+        int counterIndex = computeCounterIndex(path);
+        STARTED_LINK_COUNTS.incrementAndGet(counterIndex);
+        try {
+            Files.createLink(link, path);
+        } finally {
+            FINISHED_LINK_COUNTS.incrementAndGet(counterIndex);
+        }
+    }
 
     /** Deletes a file, a symbolic link or an empty directory, if it exists. */
     static void deletePath(Path path) throws IOException {
@@ -48,6 +66,8 @@ final class SpaceReclaimer {
 
     /** Runs removal, which takes the name path from its file, if there is one. */
     static void removeName(Path path, Runnable removal) throws IOException {
+        int counterIndex = computeCounterIndex(path);
+        long finishedLinkCount = FINISHED_LINK_COUNTS.get(counterIndex);
         if (FileCalls.call(
                 "delete",
                 path,
@@ -67,8 +87,17 @@ final class SpaceReclaimer {
             channel.close();
             throw failure;
         }
+        if (STARTED_LINK_COUNTS.get(counterIndex) != finishedLinkCount) {
+            // The file may have gained a link since its links were counted.
+            channel.close();
+            return;
+        }
         UnlinkedFiles.addBytes(size);
         WORKER.execute(() -> releaseBlocks(path, channel, size));
+    }
+
+    private static int computeCounterIndex(Path path) {
+        return Math.floorMod(path.getFileName().hashCode(), LINK_COUNTER_COUNT);
     }
 
     /** A copy-on-write file system needs free space to delete. */

@@ -1,5 +1,6 @@
 package io.stitchgraph.server.platform;
 
+import io.stitchgraph.platform.DamagedEntryException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -62,6 +63,36 @@ class ChannelCacheTest {
             fillCache();
             assertThat(channel.isOpen()).isFalse();
         }
+    }
+
+    @Test
+    void failsToReopenRenamedOrReplacedFileAndCreatesNone() throws IOException {
+        Path path = directory.resolve("deltas-1");
+        try (var file = ChannelFile.open(path, cache)) {
+            Files.move(path, directory.resolve("deltas"));
+            fillCache();
+            assertThatThrownBy(file::getSize).isInstanceOf(DamagedEntryException.class);
+            assertThat(path).doesNotExist();
+
+            Files.createFile(path);
+            assertThatThrownBy(() -> file.write(0, ByteBuffer.allocate(1)))
+                    .isInstanceOf(DamagedEntryException.class)
+                    .hasMessageContaining("another file has replaced");
+            assertThat(path).isEmptyFile();
+        }
+    }
+
+    @Test
+    void keepsChannelOpenAfterFailedSync() throws IOException {
+        ChannelCache.Handle handle = cache.openHandle(directory.resolve("written"), Set.of(CREATE, READ, WRITE));
+        FileChannel channel = handle.callChannel(Access.WRITE, used -> used);
+        assertThatThrownBy(() -> handle.callChannel(Access.SYNC, _ -> {
+                    throw new IOException("Input/output error");
+                }))
+                .isInstanceOf(IOException.class);
+        fillCache();
+        assertThat(channel.isOpen()).isTrue();
+        handle.close();
     }
 
     /** A directory can be opened, and every read of it fails. */

@@ -46,6 +46,7 @@ public final class DeltaHistory implements AutoCloseable {
     public record Verified(long lastVersion, long byteCount) {}
 
     private final Directory directory;
+    private final String fileName;
     private final HistoryBatch.Codec codec;
     private ExtentIndex index = new ExtentIndex();
     private ChecksumIndex checksums = new ChecksumIndex();
@@ -72,6 +73,7 @@ public final class DeltaHistory implements AutoCloseable {
 
     private DeltaHistory(Directory directory, String fileName, long binding) {
         this.directory = directory;
+        this.fileName = fileName;
         codec = HistoryBatch.Codec.createBound(binding);
         file = directory.openFile(fileName);
     }
@@ -97,13 +99,11 @@ public final class DeltaHistory implements AutoCloseable {
     /** A copy of the blocks after a base, in a file of its own until {@link #replaceFile}. */
     public final class Suffix {
         private final DeltaHistory copy;
-        private final String fileName;
 
         /** Every block up to this version has been copied, or is in a gap. */
         private long copiedVersion;
 
         private Suffix(String fileName, HistoryChecksum base) {
-            this.fileName = fileName;
             directory.deleteEntry(fileName);
             copy = new DeltaHistory(directory, fileName, codec.binding());
             copy.checksums = new ChecksumIndex(base);
@@ -127,14 +127,12 @@ public final class DeltaHistory implements AutoCloseable {
             return copy.getLastVersion();
         }
 
-        /** Makes the copy this history's file, durably. A file with a read error may have more than the copy, and is kept as rejected. */
+        /** Makes the copy this history's file, durably. */
         public void replaceFile() {
             file.close();
-            if (hasReadError && directory.listNames().contains(FILE_NAME)) {
-                directory.replaceFile(FILE_NAME, REJECTED_FILE_NAME);
-            }
-            directory.replaceFile(fileName, FILE_NAME);
-            file = copy.file;
+            copy.close();
+            replaceHistory(directory, copy.fileName, hasReadError);
+            file = directory.openFile(FILE_NAME);
             index = copy.index;
             checksums = copy.checksums;
             unreadExtents.clear();
@@ -155,6 +153,34 @@ public final class DeltaHistory implements AutoCloseable {
 
     public Suffix createSuffix(String fileName, HistoryChecksum base) {
         return new Suffix(fileName, base);
+    }
+
+    /**
+     * Makes the file suffixName the history, after adding the blocks after base that only the present history has. That file is a
+     * {@link Suffix} whose {@link Suffix#replaceFile} was interrupted, or else release 0.6.0 has appended some of the blocks to it
+     * instead of to the history. It may be repeated after a crash.
+     */
+    public static void adoptSuffix(Directory directory, long binding, String suffixName, HistoryChecksum base) {
+        boolean hasReadError;
+        var suffix = new DeltaHistory(directory, suffixName, binding);
+        suffix.checksums = new ChecksumIndex(base);
+        try (suffix;
+                DiskFile source = directory.openFile(FILE_NAME)) {
+            suffix.recover(base.lastVersion(), _ -> {});
+            var buffer = ReadBuffer.createZeroFilling(source, source.getSize(), BUFFER_BYTES);
+            suffix.codec.scanBatches(buffer, 0, source.getSize(), batch -> suffix.writeBlocks(batch.previousVersion(), batch.blocks()));
+            suffix.file.sync();
+            hasReadError = buffer.hasUnreadableBlockFrom(0);
+        }
+        replaceHistory(directory, suffixName, hasReadError);
+    }
+
+    /** A history with a read error may have more than its replacement, and is kept as rejected. */
+    private static void replaceHistory(Directory directory, String newFileName, boolean hasReadError) {
+        if (hasReadError && directory.listNames().contains(FILE_NAME)) {
+            directory.replaceFile(FILE_NAME, REJECTED_FILE_NAME);
+        }
+        directory.replaceFile(newFileName, FILE_NAME);
     }
 
     /** Returns the version after which this history begins. */
@@ -323,14 +349,6 @@ public final class DeltaHistory implements AutoCloseable {
                         "version=%d must exceed previousVersion=%d".formatted(block.version(), previousVersion));
             }
             previousVersion = block.version();
-        }
-        if (afterVersion < getBaseVersion()) {
-            storeBlocks(
-                    getBaseVersion(),
-                    blocks.stream()
-                            .filter(block -> block.version() > getBaseVersion())
-                            .toList());
-            return;
         }
         boolean changesGaps = !gaps.isEmpty() || afterVersion > getLastVersion();
         long previousFileBytes = fileBytes;
@@ -521,7 +539,7 @@ public final class DeltaHistory implements AutoCloseable {
             suspectBytes = storedBytes;
         } else if (fileBytes == 0 && storedBytes > 0 && !scan.isTornFirstWrite(storedBytes)) {
             hasRejectedFile = true;
-            directory.renameEntry(FILE_NAME, REJECTED_FILE_NAME);
+            directory.renameEntry(fileName, REJECTED_FILE_NAME);
             reopenFile();
         } else if (fileBytes < storedBytes) {
             file.truncate(fileBytes);
@@ -553,6 +571,14 @@ public final class DeltaHistory implements AutoCloseable {
     }
 
     private void writeBlocks(long afterVersion, List<DeltaBlock> blocks) {
+        if (afterVersion < getBaseVersion()) {
+            writeBlocks(
+                    getBaseVersion(),
+                    blocks.stream()
+                            .filter(block -> block.version() > getBaseVersion())
+                            .toList());
+            return;
+        }
         var output = new ByteWriter();
         List<HistoryBatch> batches = new ArrayList<>();
         for (int start = 0; start < blocks.size(); ) {
@@ -668,7 +694,7 @@ public final class DeltaHistory implements AutoCloseable {
 
     private void reopenFile() {
         file.close();
-        file = directory.openFile(FILE_NAME);
+        file = directory.openFile(fileName);
     }
 
     private static int countVarintBytes(long value) {

@@ -1,5 +1,9 @@
 package io.stitchgraph.protocol.shard.label;
 
+import io.stitchgraph.storage.history.HistoryChecksum;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Comparator;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.message.StageRequest;
@@ -16,34 +20,42 @@ import org.jspecify.annotations.Nullable;
 record BaseFiles(long baseId, int chunkCount) {
     private static final String MARKER_PREFIX = "base-";
     private static final String SUFFIX_PREFIX = DeltaHistory.FILE_NAME + "-";
+    private static final Pattern MARKER_NAME = Pattern.compile(MARKER_PREFIX + "([0-9]{1,19})-([0-9]{1,9})");
+    private static final Pattern SUFFIX_NAME = Pattern.compile(SUFFIX_PREFIX + "[0-9]+");
 
-    /** Finishes or undoes an interrupted commit, and returns the committed base, or null. */
+    /**
+     * Returns the committed base, or null, and deletes the copies of the history that were not committed. The caller must then
+     * {@link #finishCommit}.
+     */
     static @Nullable BaseFiles recoverBase(Directory directory) {
         List<String> names = directory.listNames();
-        List<BaseFiles> bases = names.stream()
-                .filter(name -> name.startsWith(MARKER_PREFIX))
-                .map(BaseFiles::parseMarker)
-                .toList();
-        BaseFiles base = bases.isEmpty() ? null : bases.getFirst();
-        for (BaseFiles candidate : bases) {
-            if (names.contains(candidate.getSuffixName())) {
-                base = candidate;
-                candidate.deleteOtherMarkers(directory);
-                directory.replaceFile(candidate.getSuffixName(), DeltaHistory.FILE_NAME);
-            }
+        BaseFiles base = listBases(names).stream()
+                .max(Comparator.comparing(candidate -> names.contains(candidate.getSuffixName())))
+                .orElse(null);
+        String committedName = base == null ? "" : base.getSuffixName();
+        if (base != null && names.contains(committedName)) {
+            deleteSnapshot(directory);
+            base.deleteOtherMarkers(directory);
         }
-        names.stream().filter(name -> name.startsWith(SUFFIX_PREFIX)).forEach(directory::deleteEntry);
+        names.stream()
+                .filter(name -> SUFFIX_NAME.matcher(name).matches() && !name.equals(committedName))
+                .forEach(directory::deleteEntry);
         return base;
+    }
+
+    /** Finishes an interrupted commit, if there is one. checksum is that of the blocks which this base replaces. */
+    void finishCommit(Directory directory, long binding, HistoryChecksum checksum) {
+        if (directory.listNames().contains(getSuffixName())) {
+            DeltaHistory.adoptSuffix(directory, binding, getSuffixName(), checksum);
+        }
     }
 
     String getSuffixName() {
         return SUFFIX_PREFIX + baseId;
     }
 
-    /** The snapshot goes first, because it has positions in the history that suffix replaces. */
     void commitBase(Directory directory, DeltaHistory.Suffix suffix) {
-        directory.deleteEntry(SnapshotReader.FILE_NAME);
-        directory.sync();
+        deleteSnapshot(directory);
         directory.openFile(getMarkerName()).close();
         directory.sync();
         deleteOtherMarkers(directory);
@@ -69,10 +81,16 @@ record BaseFiles(long baseId, int chunkCount) {
         directory.sync();
     }
 
+    /** The snapshot has positions in the history, so it goes before that is replaced. */
+    private static void deleteSnapshot(Directory directory) {
+        directory.deleteEntry(SnapshotReader.FILE_NAME);
+        directory.sync();
+    }
+
     private void deleteOtherMarkers(Directory directory) {
-        directory.listNames().stream()
-                .filter(name -> name.startsWith(MARKER_PREFIX) && !name.equals(getMarkerName()))
-                .forEach(directory::deleteEntry);
+        listBases(directory.listNames()).stream()
+                .filter(other -> !other.equals(this))
+                .forEach(other -> directory.deleteEntry(other.getMarkerName()));
         directory.sync();
     }
 
@@ -80,10 +98,11 @@ record BaseFiles(long baseId, int chunkCount) {
         return MARKER_PREFIX + baseId + "-" + chunkCount;
     }
 
-    private static BaseFiles parseMarker(String name) {
-        int separatorIndex = name.lastIndexOf('-');
-        return new BaseFiles(
-                Long.parseLong(name, MARKER_PREFIX.length(), separatorIndex, 10),
-                Integer.parseInt(name.substring(separatorIndex + 1)));
+    private static List<BaseFiles> listBases(List<String> names) {
+        return names.stream()
+                .map(MARKER_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(marker -> new BaseFiles(Long.parseLong(marker.group(1)), Integer.parseInt(marker.group(2))))
+                .toList();
     }
 }

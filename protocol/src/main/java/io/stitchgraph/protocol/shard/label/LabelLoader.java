@@ -74,6 +74,9 @@ final class LabelLoader {
             var checksum = new HistoryChecksum(
                     index.getBase().version(), index.getBase().historyChecksum());
             lastBlock = new DeltaBlock(checksum.lastVersion(), new byte[0]);
+            if (base != null) {
+                base.finishCommit(directory, binding, checksum);
+            }
             history = DeltaHistory.open(directory, binding, checksum, this::replayBlock);
         } else {
             lastBlock = restored.lastBlock();
