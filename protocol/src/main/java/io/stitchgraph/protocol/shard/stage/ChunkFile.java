@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.shard.stage;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
@@ -24,6 +26,7 @@ public record ChunkFile(long stageId, int firstIndex, int endIndex) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChunkFile.class);
     private static final int FORMAT_VERSION = 1;
     private static final String NAME_PREFIX = StateMachine.SHARED_FILE_PREFIX + "labels-";
+    private static final Pattern NAME_PATTERN = Pattern.compile(NAME_PREFIX + "([0-9]{1,19})-.*");
 
     static ChunkFile decode(ByteReader reader) {
         return new ChunkFile(reader.readVarint(), reader.readVarint32(), reader.readVarint32());
@@ -85,9 +88,8 @@ public record ChunkFile(long stageId, int firstIndex, int endIndex) {
 
     /** Returns the stage of the file called name, or {@link LabelStage#NO_STAGE} if it has no chunks. */
     public static long parseStageId(String name) {
-        return name.startsWith(NAME_PREFIX)
-                ? Long.parseLong(name, NAME_PREFIX.length(), name.indexOf('-', NAME_PREFIX.length()), 10)
-                : LabelStage.NO_STAGE;
+        Matcher matcher = NAME_PATTERN.matcher(name);
+        return matcher.matches() ? Long.parseLong(matcher.group(1)) : LabelStage.NO_STAGE;
     }
 
     /**
