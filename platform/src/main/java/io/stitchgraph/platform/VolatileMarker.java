@@ -11,4 +11,7 @@ public interface VolatileMarker {
 
     /** Writes one slot atomically. Writes by one thread survive a crash in program order. */
     void setSlot(int index, long value);
+
+    /** Returns whether the next start is likely to find the slots. Only availability depends on it. */
+    boolean outlivesProcess();
 }

@@ -31,7 +31,8 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
     private static final Duration RESTARTABLE_TIMEOUT =
             Duration.ofMillis(Long.getLong("stitchgraph.restartableTimeoutMillis", 0));
 
-    private static final Duration STOP_RECORD_TIMEOUT = Duration.ofSeconds(1);
+    /** The longest wait for a stalled event loop or disk. Without the stop record, the next start may be unable to serve. */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
     /** The default timeout of a request. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -68,7 +69,7 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
         String loggedBlocker = null;
         while (System.nanoTime() - startNanos < RESTARTABLE_TIMEOUT.toNanos()) {
             ServerStatus status = CompletableFuture.supplyAsync(protocol::getStatus, loop)
-                    .get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+                    .get(STALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
             if (status.restartBlocker() == null || !status.ready()) {
                 return;
             }
@@ -84,10 +85,9 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
     private void recordStop() throws InterruptedException {
         var durability = new CountDownLatch(1);
         loop.execute(() -> protocol.recordStop(durability::countDown));
-        if (!durability.await(STOP_RECORD_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+        if (!durability.await(STALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
             LOGGER.warn(
-                    "the log was not synced within {} ms, so this stop may count as a crash",
-                    STOP_RECORD_TIMEOUT.toMillis());
+                    "the log was not synced within {} ms, so this stop may count as a crash", STALL_TIMEOUT.toMillis());
         }
     }
 
@@ -97,7 +97,7 @@ record ShutdownSequence(EventLoop loop, ProtocolServer protocol, HttpServer http
         long requestCount = http.countRequests();
         while (true) {
             HandoverState state = CompletableFuture.supplyAsync(protocol::getHandoverState, loop)
-                    .get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+                    .get(STALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
             long nowNanos = System.nanoTime();
             if (state == HandoverState.IN_PROGRESS || requestCount != http.countRequests()) {
                 activityNanos = nowNanos;

@@ -1,6 +1,5 @@
 package io.stitchgraph.simulation;
 
-import java.util.Arrays;
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static io.stitchgraph.simulation.ScriptedRemovals.TIMEOUT;
 import static io.stitchgraph.simulation.ScriptedRemovals.createEdge;
@@ -28,6 +27,7 @@ import io.stitchgraph.testkit.SimulatedDisk;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -15,7 +15,8 @@ final class SimulatedFile implements DiskFile {
     private final BooleanSupplier hasName;
     private boolean isClosed;
 
-    SimulatedFile(SimulatedDisk disk, int generation, String path, FileInode inode, int alignment, BooleanSupplier hasName) {
+    SimulatedFile(
+            SimulatedDisk disk, int generation, String path, FileInode inode, int alignment, BooleanSupplier hasName) {
         this.disk = disk;
         this.generation = generation;
         this.path = path;

@@ -36,6 +36,7 @@ public final class SimulatedServer {
     private @Nullable Incarnation process;
     private @Nullable VacatedMachine vacatedMachine;
     private long wallClockErrorMillis;
+    private boolean isContainer = true;
 
     SimulatedServer(
             String clusterId, int serverId, Scheduler scheduler, SimulatedNetwork network, SplittableRandom random) {
@@ -47,6 +48,11 @@ public final class SimulatedServer {
         clock = new SimulatedClock(scheduler);
         disk = new SimulatedDisk(random.split(), this::getNanoTime);
         resetClock();
+    }
+
+    /** A container, which is the default, expects to lose its marker when it stops. Only {@link #losePower} clears it. */
+    public void setContainer(boolean isContainer) {
+        this.isContainer = isContainer;
     }
 
     public void setWallClockError(Duration error) {
@@ -267,6 +273,11 @@ public final class SimulatedServer {
             }
             disk.countOperation();
             markerSlots[index] = value;
+        }
+
+        @Override
+        public boolean outlivesProcess() {
+            return !isContainer;
         }
     }
 }

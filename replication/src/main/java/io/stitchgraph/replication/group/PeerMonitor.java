@@ -93,6 +93,7 @@ public final class PeerMonitor {
 
     public void setStopping(boolean isStopping) {
         this.isStopping = isStopping;
+        List.copyOf(links.keySet()).forEach(this::announceState);
     }
 
     /** Sends a heartbeat to serverId after the current batch of events. */

@@ -43,6 +43,9 @@ public final class Peers {
 
     private final Set<Integer> disconnectedIds = new HashSet<>();
 
+    /** When each peer whose last report announced its stop has sent that. */
+    private final Map<Integer, Long> stopNanosById = new TreeMap<>();
+
     /** The last computed contact with a majority of contactMembership. It is computed again once it has expired. */
     private long majorityContactNanos;
 
@@ -58,6 +61,11 @@ public final class Peers {
         contacts.put(serverId, contact);
         storedIndexes.put(serverId, contact.report().storedIndex());
         disconnectedIds.remove(serverId);
+        if (contact.isStopping()) {
+            stopNanosById.put(serverId, contact.receivedNanos());
+        } else {
+            stopNanosById.remove(serverId);
+        }
         if (log.getCommitIndex() - contact.report().last().index() > MAX_CAUGHT_UP_LAG) {
             laggingIds.add(serverId);
         } else {
@@ -72,6 +80,12 @@ public final class Peers {
     /** Returns false from the close of the peer's connection until its next report. */
     public boolean isConnected(int serverId) {
         return !disconnectedIds.contains(serverId);
+    }
+
+    /** Returns whether the last report of serverId announced its stop, and arrived in the last periodNanos. */
+    public boolean hasAnnouncedStop(int serverId, long periodNanos) {
+        Long stopNanos = stopNanosById.get(serverId);
+        return stopNanos != null && loop.getNanoTime() - stopNanos < periodNanos;
     }
 
     /** See {@code Replica.listCurrentPeers}. */

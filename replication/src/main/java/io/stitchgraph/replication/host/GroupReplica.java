@@ -353,8 +353,8 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     /** Writes a stop record if the group needs one, and then runs onRecorded, which must stop this replica if told true. */
-    void recordStop(Consumer<Boolean> onRecorded) {
-        new ConfirmerSelector(context, confirmerId -> {
+    void recordStop(boolean keepsMarker, Consumer<Boolean> onRecorded) {
+        new ConfirmerSelector(context, keepsMarker, confirmerId -> {
                     boolean hasRecord = confirmerId != GroupLog.NO_CONFIRMER
                             && isInGroupHistory()
                             && verifier.describeWait() == null;
@@ -399,7 +399,7 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
             context.monitor.announceState(senderId);
         }
         peers.putContact(senderId, contact);
-        verifier.mergeGenerations(senderId, report.generations());
+        verifier.handleReport(senderId, report);
         election.handleReport(senderId, report);
         boolean hasNewNonce = verifier.updatePeerNonce(senderId, report.nonce());
         boolean hasNewToken = peers.updateToken(senderId, report.token());

@@ -213,7 +213,7 @@ public final class ReplicationHost {
             onDurable.run();
             return;
         }
-        replica.recordStop(hasRecord -> {
+        replica.recordStop(services.platform().marker().outlivesProcess(), hasRecord -> {
             if (hasRecord) {
                 replicas.remove(groupId);
                 replica.stop();

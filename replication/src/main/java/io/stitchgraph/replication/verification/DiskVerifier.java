@@ -55,7 +55,8 @@ import org.slf4j.LoggerFactory;
  * marker. A bare majority suffices for that claim if it includes the confirmer. Any two such majorities share the
  * confirmer, and each shares a peer with any sufficient evidence. So if one of them knows no later generation, no run has
  * voted or acknowledged since the stop, and the disk is current. The claim deletes the record. A group with a
- * witness must not use it, because a witness shares no peer with those majorities.
+ * witness must not use it, because a witness shares no peer with those majorities. Only the confirmer need know of a later
+ * run, so while it reports that it has lost data, a disk with the record counts as lost too.
  *
  * <p>Evidence without a verified majority is wrong if several disks are old copies, so it raises the term as a {@link
  * Recovery}, which makes the next leader audit its log. A <em>witness</em> outside the group can stand in for the
@@ -93,6 +94,9 @@ public final class DiskVerifier {
 
     /** The confirmer in the stop record of this start, for as long as that record can still verify the disk. */
     private int confirmerId;
+
+    /** Whether the confirmer's last report, however old, says that it has lost data. */
+    private boolean isConfirmerLost;
 
     private boolean isVerified;
     private boolean isVerificationDurable;
@@ -134,6 +138,9 @@ public final class DiskVerifier {
 
     /** Returns the disk state to report to the peers. */
     public DiskState getDiskState() {
+        if (hasVoidStopRecord()) {
+            return DiskState.LOST;
+        }
         return isAwaitingConfirmation() ? DiskState.UNVERIFIED : log.getDiskState();
     }
 
@@ -160,8 +167,12 @@ public final class DiskVerifier {
         return true;
     }
 
-    /** Records the generations that senderId has reported, and starts verification again if the disk is outdated. */
-    public void mergeGenerations(int senderId, DiskGenerations reported) {
+    /** Records the disk state and the generations that senderId has reported, and starts verification again if the disk is outdated. */
+    public void handleReport(int senderId, Heartbeat.ReplicaState report) {
+        if (senderId == confirmerId) {
+            isConfirmerLost = report.diskState() == DiskState.LOST;
+        }
+        DiskGenerations reported = report.generations();
         long ownGeneration = log.getGenerations().getGeneration(context.serverId);
         long reportedGeneration = reported.getGeneration(context.serverId);
         if (reportedGeneration > ownGeneration) {
@@ -341,6 +352,11 @@ public final class DiskVerifier {
         List<Integer> silentIds = membership.getMembers().stream()
                 .filter(id -> !evidence.containsKey(id))
                 .toList();
+        if (hasVoidStopRecord()) {
+            return ("unverified: the server has stopped cleanly, and server %d, which must confirm that this disk is not an older copy, has lost its own."
+                            + " Start the other voters (no report from %s), or run force-verify, which loses nothing if this disk is the one that the server used last")
+                    .formatted(confirmerId, silentIds);
+        }
         if (confirmerId != GroupLog.NO_CONFIRMER) {
             return "unverified: the server has stopped cleanly; waiting for reports from server %d and %d verified voters in all, itself included (voters %s, no report from %s)"
                     .formatted(confirmerId, membership.getMajority(), membership.voters(), silentIds);
@@ -414,6 +430,11 @@ public final class DiskVerifier {
                 .map(peer -> peer.getValue().report().last())
                 .max(Comparator.naturalOrder())
                 .orElse(LogPosition.NONE);
+    }
+
+    /** A claim follows the confirmer's report, so a later loss of its disk changes nothing. */
+    private boolean hasVoidStopRecord() {
+        return confirmerId != GroupLog.NO_CONFIRMER && isConfirmerLost && claimedGeneration == NO_CLAIM;
     }
 
     private boolean isAwaitingConfirmation() {

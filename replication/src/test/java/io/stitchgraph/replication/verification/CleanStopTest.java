@@ -188,7 +188,7 @@ class CleanStopTest {
         assertNoLeader(cluster, "waiting for reports from server 1");
     }
 
-    /** The confirmer's disk lacks the later run's claim, so its report must not spare the group a recovery. */
+    /** The confirmer's disk lacks the later run's claim, so its report must not spare the group a recovery. An empty one stops it. */
     @ParameterizedTest
     @CsvSource({"3, false", "3, true", "5, false", "5, true"})
     void requiresRecoveryBesideEmptyOrOldConfirmerDespiteMarker(int voterCount, boolean isEmpty) {
@@ -215,23 +215,102 @@ class CleanStopTest {
         cluster.runForMillis(3000);
         assertThat(cluster.getReplica(A, 0).isVerified()).isFalse();
         IntStream.range(majority, voterCount).forEach(cluster::startServer);
+        if (isEmpty) {
+            cluster.runForMillis(10_000);
+            assertThat(cluster.getReplica(A, 0).isVerified()).isFalse();
+            return;
+        }
         cluster.waitUntil("verification", () -> cluster.getReplica(A, 0).isVerified());
         long term = cluster.getReplica(A, 0).getTerm();
         assertThat(Recovery.findBetween(0, Math.toIntExact(term))).isEqualTo(Recovery.WITHOUT_MAJORITY);
     }
 
+    /** No voter can tell this from {@link #refusesCopyFromStopBesideEmptiedConfirmer}, so an operator must decide. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void restoresEmptiedConfirmerWithAllVoters(boolean hasMarker) {
+    void restoresEmptiedConfirmerWithAllVotersOnceForced(boolean hasMarker) {
         TestCluster cluster = startGroupWithStopRecord();
         if (!hasMarker) {
             cluster.getServer(A).losePower();
         }
         cluster.getServer(B).crash();
         cluster.getServer(B).getDisk().wipe();
+        List.of(A, B, C).forEach(cluster::startServer);
+        assertNoLeader(cluster, "server 1, which must confirm");
+        cluster.getServer(A).execute(() -> cluster.getReplica(A, 0).forceVerification());
         cluster.startAll();
         cluster.commitEntries(1, 8);
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(6);
+    }
+
+    /** Only the confirmer knew of the later run, whose entries C lacks. */
+    @Test
+    void refusesCopyFromStopBesideEmptiedConfirmer() {
+        TestCluster cluster = startGroupWithStopRecord();
+        SimulatedDisk.Snapshot stoppedDisk = cluster.getServer(A).getDisk().takeSnapshot();
+        cluster.getServer(A).losePower();
+        cluster.startServer(A);
+        cluster.commitEntries(5, 8);
+        cluster.getServer(B).losePower();
+        cluster.getServer(B).getDisk().wipe();
+        restoreDisk(cluster, stoppedDisk);
+        List.of(B, C).forEach(cluster::startServer);
+        assertNoLeader(cluster, "server 1, which must confirm");
+    }
+
+    @Test
+    void servesOnceConfirmerReturnsWithItsOwnDisk() {
+        TestCluster cluster = startGroupWithStopRecord();
+        cluster.getServer(B).crash();
+        Runnable rollback = cluster.getServer(B).createRollback();
+        cluster.getServer(B).getDisk().wipe();
+        List.of(A, B).forEach(cluster::startServer);
+        assertNoLeader(cluster, "server 1, which must confirm");
+        rollback.run();
+        cluster.startServer(B);
+        cluster.commitEntries(1, 8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 1", "3, 2", "5, 0", "5, 1", "5, 2", "5, 3", "5, 4"})
+    void servesWithAnyMajorityAfterAllHaveStoppedInTurn(int voterCount, int firstStartedId) {
+        TestCluster cluster = startGroup(voterCount);
+        for (int serverId = 0; serverId < voterCount; serverId++) {
+            cluster.getServer(serverId).setContainer(false);
+            cluster.stopCleanly(serverId);
+            cluster.runForMillis(2000);
+        }
+        IntStream.rangeClosed(0, voterCount / 2)
+                .forEach(index -> cluster.startServer((firstStartedId + index) % voterCount));
+        cluster.commitEntries(1, 8);
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2000", "false, 70000"})
+    void writesRecordBesideStoppedPeerInContainerOrMuchLater(boolean isContainer, int delayMillis) {
+        TestCluster cluster = startGroup(3);
+        cluster.stopCleanly(C);
+        cluster.runForMillis(delayMillis);
+        cluster.getServer(A).setContainer(isContainer);
+        stopAndDeleteMarker(cluster, A);
+        cluster.startServer(A);
+        cluster.commitEntries(1, 8);
+        assertThat(cluster.getWaitReason(A)).isNull();
+    }
+
+    @Test
+    void writesRecordAfterAllContactsHaveExpired() {
+        TestCluster cluster = startGroup(3);
+        cluster.getServer(C).crash();
+        cluster.simulation.getNetwork().isolateServer(A);
+        cluster.runForMillis(3000);
+        cluster.simulation.getNetwork().healPartitions();
+        cluster.stopCleanly(A);
+        cluster.getServer(A).losePower();
+        cluster.startServer(A);
+        cluster.commitEntries(1, 8);
+        assertThat(cluster.getWaitReason(A)).isNull();
     }
 
     /** The confirmer's disk is from before the later run, and the only other voter with the claim is down. */

@@ -138,9 +138,11 @@ final class ChannelCache {
         private FileChannel openSameFile() throws IOException {
             FileChannel opened = FileChannel.open(path, options);
             try {
-                Object openedKey = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+                Object openedKey =
+                        Files.readAttributes(path, BasicFileAttributes.class).fileKey();
                 if (fileKey != null && !fileKey.equals(openedKey)) {
-                    throw new NoSuchFileException(path.toString(), null, "another file has replaced the one that was opened");
+                    throw new NoSuchFileException(
+                            path.toString(), null, "another file has replaced the one that was opened");
                 }
                 fileKey = openedKey;
                 options.remove(StandardOpenOption.CREATE);

@@ -95,7 +95,8 @@ public final class FileDirectory implements Directory {
     @Override
     public void linkFile(String name, Directory target) {
         Path link = ((FileDirectory) target).path.resolve(name);
-        FileCalls.callWithReserve("link", link, (FileCalls.Action) () -> SpaceReclaimer.createLink(link, path.resolve(name)));
+        FileCalls.callWithReserve(
+                "link", link, (FileCalls.Action) () -> SpaceReclaimer.createLink(link, path.resolve(name)));
     }
 
     @Override

@@ -108,6 +108,12 @@ public final class SharedMemoryMarker implements VolatileMarker, AutoCloseable {
         SLOT.setVolatile(slots, getOffset(index), value);
     }
 
+    /** Process 1 is that of a container, whose /dev/shm is deleted with it. */
+    @Override
+    public boolean outlivesProcess() {
+        return lockedChannel != null && ProcessHandle.current().pid() != 1;
+    }
+
     /** Releases the lock and keeps the file. */
     @Override
     public void close() throws IOException {

@@ -1,6 +1,5 @@
 package io.stitchgraph.server.platform;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -14,6 +13,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

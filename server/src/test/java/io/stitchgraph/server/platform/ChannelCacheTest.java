@@ -1,6 +1,5 @@
 package io.stitchgraph.server.platform;
 
-import io.stitchgraph.platform.DamagedEntryException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.server.platform.ChannelCache.Access;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -168,7 +168,8 @@ public final class DeltaHistory implements AutoCloseable {
                 DiskFile source = directory.openFile(FILE_NAME)) {
             suffix.recover(base.lastVersion(), _ -> {});
             var buffer = ReadBuffer.createZeroFilling(source, source.getSize(), BUFFER_BYTES);
-            suffix.codec.scanBatches(buffer, 0, source.getSize(), batch -> suffix.writeBlocks(batch.previousVersion(), batch.blocks()));
+            suffix.codec.scanBatches(
+                    buffer, 0, source.getSize(), batch -> suffix.writeBlocks(batch.previousVersion(), batch.blocks()));
             suffix.file.sync();
             hasReadError = buffer.hasUnreadableBlockFrom(0);
         }

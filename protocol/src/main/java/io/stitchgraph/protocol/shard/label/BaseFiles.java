@@ -1,16 +1,16 @@
 package io.stitchgraph.protocol.shard.label;
 
-import io.stitchgraph.storage.history.HistoryChecksum;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Comparator;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.shard.stage.ChunkFile;
 import io.stitchgraph.storage.history.DeltaHistory;
+import io.stitchgraph.storage.history.HistoryChecksum;
 import io.stitchgraph.storage.snapshot.SnapshotReader;
+import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

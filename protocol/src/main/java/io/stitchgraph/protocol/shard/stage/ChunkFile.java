@@ -1,7 +1,5 @@
 package io.stitchgraph.protocol.shard.stage;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
@@ -14,6 +12,8 @@ import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.replication.StateMachine;
 import io.stitchgraph.storage.history.DeltaBlock;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
