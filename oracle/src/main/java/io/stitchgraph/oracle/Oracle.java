@@ -27,7 +27,7 @@ public final class Oracle {
         removalChecker = new RemovalChecker(history, edgeWriteChecker, findings);
         for (StoredHistory.Segment segment : history.getSegments()) {
             if (!segment.removals().isEmpty()) {
-                addImpliedUnbans(history.getExport(segment.startVersion() - 1), segment);
+                addImpliedUnbans(history, segment);
             }
         }
         idChecker = new IdChecker(findings);
@@ -36,14 +36,15 @@ public final class Oracle {
         feedChecker = new FeedChecker(history, referenceGraph, findings);
     }
 
-    /** The removal of a node is a decision that it is not banned, so a ban that is based on an earlier version skips it. */
-    private void addImpliedUnbans(FinalGraph before, StoredHistory.Segment segment) {
+    /** The removal of a banned node is a decision that it is not banned, so a ban that is based on an earlier version skips it. */
+    private void addImpliedUnbans(StoredHistory history, StoredHistory.Segment segment) {
+        FinalGraph before = history.getExport(segment.startVersion() - 1);
         for (String key : new TreeSet<>(RemovalChecker.findRemovedKeys(before, segment))) {
             Removal removal = segment.removals().stream()
                     .filter(candidate -> candidate.getListedKeys().contains(key))
                     .findFirst()
                     .orElse(segment.removals().getFirst());
-            if (referenceGraph.findComponent(key, removal.getVersion() - 1) != null) {
+            if (history.isBanned(key, removal.getVersion() - 1)) {
                 banChecker.addWrite(
                         new BanWrite(List.of(key), false, OptionalLong.empty(), List.of(), removal.outcome()), removal);
             }

@@ -13,6 +13,7 @@ import io.stitchgraph.core.StoredSummary;
 import io.stitchgraph.core.delta.DeltaBatch;
 import io.stitchgraph.core.delta.DeltaWriter;
 import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.core.memory.HashIndex;
 import io.stitchgraph.core.memory.ImageReader;
 import io.stitchgraph.core.memory.ImageWriter;
 import io.stitchgraph.core.memory.PagedArena;
@@ -107,15 +108,28 @@ public final class LabelIndex {
     }
 
     /**
-     * Returns whether a record about key at version precedes the base, and the node has been absent at some time since.
-     * The base has no trace of that node's removal, so {@link #findLastRemoval} cannot override the record.
+     * Returns whether a record about key at version is at most oldestVersion, and the node has been absent at some version from
+     * the one to the other. A base has no trace of that node's removal, so {@link #findLastBanRemoval} could not override the
+     * record. oldestVersion must be readable. Thread-safe: it waits for a change in progress.
      */
-    public boolean isObsolete(byte[] key, long version) {
-        if (version > base.version()) {
+    public boolean isObsolete(byte[] key, long version, long oldestVersion) {
+        if (version > oldestVersion) {
             return false;
         }
-        long node = forest.findNode(key, 0, key.length, partitioner.hashKey(key), base.version());
-        return node == NULL || forest.findFirstVersion(node) > version;
+        long hash = partitioner.hashKey(key);
+        while (isChangeWaiting) {
+            // The owner gets the lock as soon as the current readers have left.
+        }
+        long stamp = lock.readLock();
+        try {
+            if (!isIntact) {
+                throw new IllegalStateException("a change of the index of shardId=" + shardId + " has failed");
+            }
+            long node = forest.findNode(key, 0, key.length, hash, oldestVersion, new HashIndex.Probe());
+            return node == NULL || forest.findFirstVersion(node) > version;
+        } finally {
+            lock.unlockRead(stamp);
+        }
     }
 
     /** Returns the last version whose deltas have been applied. */
@@ -251,7 +265,20 @@ public final class LabelIndex {
                 : MemberLister.listMembers(forest, label, version, base.version(), position, limit);
     }
 
-    /** Returns the last removal of a node up to version, which counts as a decision that it is not banned, or NONE. */
+    /**
+     * Returns the last removal up to version that has ended a ban of the node, as a decision that it is not banned, or NONE.
+     * Only a request that lists the node can do that. The removal of an unbanned node, as by an expiry, decides nothing.
+     */
+    public BanDecision findLastBanRemoval(byte[] key, long version) {
+        BanDecision removal = findLastRemoval(key, version);
+        while (removal.unbanVersion() > 0
+                && !findLastBanChanges(key, removal.unbanVersion() - 1).isBanned()) {
+            removal = findLastRemoval(key, removal.unbanVersion() - 1);
+        }
+        return removal;
+    }
+
+    /** Returns the version of the last removal of a node up to version as its unbanVersion, or NONE. */
     public BanDecision findLastRemoval(byte[] key, long version) {
         long newest = forest.getChains().findNewest(key, 0, key.length, partitioner.hashKey(key));
         return BanDecision.createFor(/* banned= */ false, forest.findLastRemoval(newest, version));

@@ -6,7 +6,6 @@ import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.Edge;
-import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
@@ -14,7 +13,6 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.storage.edge.EdgeStore;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +20,8 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,59 +51,72 @@ public final class BanDecisionStore {
     private static final byte RECEIPT_PREFIX = (byte) 0xFF;
 
     private final EdgeStore records;
-    private BiPredicate<byte[], Long> isObsolete = (_, _) -> false;
+    private LongSupplier oldestVersion = () -> 0;
+    private Supplier<BiPredicate<byte[], Long>> obsoleteTests = () -> (_, _) -> false;
 
     public BanDecisionStore(EdgeStore records) {
         this.records = records;
     }
 
-    /** No read passes on a record whose key and version isObsolete accepts at the time of its callback. */
-    public void setObsoleteFilter(BiPredicate<byte[], Long> filter) {
-        isObsolete = filter;
+    /**
+     * No read passes on a record that is obsolete at the time of its callback.
+     *
+     * @param newOldestVersion gives the version up to which records can be obsolete. All receipts up to it are.
+     * @param newObsoleteTests gives a thread-safe test of a node's key and a record's version
+     */
+    public void setObsoleteFilter(LongSupplier newOldestVersion, Supplier<BiPredicate<byte[], Long>> newObsoleteTests) {
+        oldestVersion = newOldestVersion;
+        obsoleteTests = newObsoleteTests;
+    }
+
+    /** Returns the lowest version at which the records may be read, or on which a request may be based. */
+    public long getOldestVersion() {
+        return oldestVersion.getAsLong();
     }
 
     /**
-     * Rewrites the files without the obsolete records and the receipts of their keys. Passes false if the store cannot be
-     * read, and never answers if it is restored or closed during the rewrite.
+     * Rewrites the files without the obsolete records, if there is one. The merge tests each record as it passes, so the memory
+     * does not depend on their number. Passes false if the store cannot be read, and never answers if it is restored or closed
+     * during the rewrite.
      */
-    public void dropObsoleteRecords(Partitioner partitioner, BooleanConsumer onDone) {
-        collectObsoleteKeys(partitioner, START, new Long2LongOpenHashMap(), onDone);
+    public void dropObsoleteRecords(BooleanConsumer onDone) {
+        dropObsoleteRecords(createObsoleteTest(), START, onDone);
     }
 
-    /** lastVersions has the last obsolete version of each key, by its seeded hash and by the hash in its receipts. */
-    private void collectObsoleteKeys(
-            Partitioner partitioner, byte[] position, Long2LongOpenHashMap lastVersions, BooleanConsumer onDone) {
+    private void dropObsoleteRecords(BiPredicate<byte[], Long> isObsolete, byte[] position, BooleanConsumer onDone) {
         records.scanEdges(invertVersion(0), position, PURGE_SLICE_RECORD_COUNT, slice -> {
             if (slice == null) {
                 onDone.accept(false);
                 return;
             }
-            slice.items().stream().filter(this::isObsolete).forEach(stored -> {
-                byte[] key = stored.edge().source();
-                lastVersions.mergeLong(partitioner.hashKey(key), invertVersion(stored.version()), Math::max);
-                lastVersions.mergeLong(
-                        Hashing.komihash5_0().hashBytesToLong(key), invertVersion(stored.version()), Math::max);
-            });
             byte[] nextPosition = slice.nextPosition();
-            if (nextPosition != null) {
-                collectObsoleteKeys(partitioner, nextPosition, lastVersions, onDone);
-            } else if (lastVersions.isEmpty()) {
-                onDone.accept(true);
+            if (slice.items().stream()
+                    .anyMatch(stored -> isObsolete.test(stored.edge().source(), stored.version()))) {
+                records.dropEntries(isObsolete, () -> onDone.accept(true));
+            } else if (nextPosition != null) {
+                dropObsoleteRecords(isObsolete, nextPosition, onDone);
             } else {
-                records.dropEntries(
-                        (key, version) -> invertVersion(version)
-                                <= lastVersions.get(
-                                        key[0] == RECEIPT_PREFIX
-                                                ? ByteBuffer.wrap(key).getLong(1 + Long.BYTES)
-                                                : partitioner.hashKey(key)),
-                        () -> onDone.accept(true));
+                onDone.accept(true);
             }
         });
     }
 
-    private boolean isObsolete(VersionedEdge stored) {
-        byte[] key = stored.edge().source();
-        return key[0] != RECEIPT_PREFIX && isObsolete.test(key, invertVersion(stored.version()));
+    /**
+     * Returns a thread-safe test of a record's key and stored version. A receipt follows its request's basedOnVersion, so every
+     * copy of a request with an obsolete receipt is refused as expired.
+     */
+    private BiPredicate<byte[], Long> createObsoleteTest() {
+        long lastReceiptVersion = getOldestVersion();
+        BiPredicate<byte[], Long> isObsolete = obsoleteTests.get();
+        return (key, storedVersion) -> key[0] == RECEIPT_PREFIX
+                ? invertVersion(storedVersion) <= lastReceiptVersion
+                : isObsolete.test(key, invertVersion(storedVersion));
+    }
+
+    private Stream<VersionedEdge> omitObsoleteRecords(List<VersionedEdge> storedRecords) {
+        BiPredicate<byte[], Long> isObsolete = createObsoleteTest();
+        return storedRecords.stream()
+                .filter(stored -> !isObsolete.test(stored.edge().source(), stored.version()));
     }
 
     public static byte[] createReceiptKey(long requestHash, byte[] key) {
@@ -232,8 +245,7 @@ public final class BanDecisionStore {
                         slice == null
                                 ? null
                                 : new Slice<>(
-                                        toItems.apply(slice.items().stream().filter(stored -> !isObsolete(stored))),
-                                        slice.nextPosition())));
+                                        toItems.apply(omitObsoleteRecords(slice.items())), slice.nextPosition())));
     }
 
     private void readSlice(
@@ -258,16 +270,13 @@ public final class BanDecisionStore {
 
     private BanRecords decodeRecords(List<VersionedEdge> storedRecords) {
         var found = new BanRecords();
-        for (VersionedEdge stored : storedRecords) {
-            if (isObsolete(stored)) {
-                continue;
-            }
+        omitObsoleteRecords(storedRecords).forEach(stored -> {
             if (isNote(stored)) {
                 found.addNote(decodeNote(stored));
             } else {
                 found.addDecision(stored.edge().source(), decodeRecord(stored));
             }
-        }
+        });
         return found;
     }
 

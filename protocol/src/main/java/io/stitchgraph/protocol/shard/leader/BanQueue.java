@@ -44,8 +44,8 @@ import java.util.stream.Stream;
  *       the queue. That proves that the request had not failed when it got that position, so a request that begins
  *       after its failure is decided later.
  *   <li>A copy of a request is no decision for a key that has the request's receipt. Two copies share no round.
- *   <li>The removal of a node counts as an unban request, which only the labels have. A write that was resolved before
- *       the last removal expires.
+ *   <li>The removal of a banned node counts as an unban request, which only the labels have. A write that was resolved
+ *       before the last removal expires.
  * </ul>
  */
 final class BanQueue {
@@ -299,7 +299,7 @@ final class BanQueue {
                 .flatMap(waiter -> waiter.write.targets().stream())
                 .map(BanGroupRequest.Target::key)
                 .forEach(key -> decisions.merge(
-                        ByteBuffer.wrap(key), labels.findLastRemoval(key, version), BanDecision::mergeWith));
+                        ByteBuffer.wrap(key), labels.findLastBanRemoval(key, version), BanDecision::mergeWith));
         return true;
     }
 
@@ -314,8 +314,8 @@ final class BanQueue {
                     .toList();
             boolean banned = waiter.write.banned();
             long basedOnVersion = waiter.write.basedOnVersion().orElse(Long.MAX_VALUE);
-            if (basedOnVersion < follower.getLabels().getBase().version()) {
-                // The labels no longer have the removals since then.
+            if (basedOnVersion < log.getBanDecisions().getOldestVersion()) {
+                // The decisions, receipts and removals since then may be purged.
                 removeWaiter(waiter);
                 waiter.caller.sendStatus(CallResponse.Status.VERSION_EXPIRED, 0);
                 continue;

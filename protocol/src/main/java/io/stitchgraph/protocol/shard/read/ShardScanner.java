@@ -217,7 +217,7 @@ public final class ShardScanner {
     private boolean isExpired(long version) {
         return version
                 < Math.max(
-                        follower.getLabels().getBase().version(),
+                        log.getBanDecisions().getOldestVersion(),
                         log.getEdgeStore().getOldestVersion());
     }
 

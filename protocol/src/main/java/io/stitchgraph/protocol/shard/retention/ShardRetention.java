@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.shard.log.EdgeOutbox;
 import io.stitchgraph.protocol.shard.log.ShardLog;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.Iterator;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +49,22 @@ public final class ShardRetention {
         this.follower = follower;
         this.requestStoredEdges = requestStoredEdges;
         labels = follower.getLabels();
-        log.getBanDecisions()
-                .setObsoleteFilter((key, version) -> version <= labels.getBase().version()
-                        && labels.getIndex(0).isObsolete(key, version));
+        log.getBanDecisions().setObsoleteFilter(this::getOldestVersion, this::createObsoleteTest);
+    }
+
+    /** It follows the log, so a replica that has a ban write omits at least the records that its leader omitted in deciding it. */
+    private long getOldestVersion() {
+        return Math.max(
+                labels.getBase().version(), log.getStages().getRetention().oldestVersion());
+    }
+
+    private BiPredicate<byte[], Long> createObsoleteTest() {
+        long oldestVersion = Math.min(getOldestVersion(), labels.getVersion());
+        if (oldestVersion == 0 || !labels.isLoaded()) {
+            return (_, _) -> false;
+        }
+        LabelIndex index = labels.getIndex(oldestVersion);
+        return (key, version) -> index.isObsolete(key, version, oldestVersion);
     }
 
     /** Starts what the log's last retention still requires. Called periodically. */
@@ -149,8 +163,7 @@ public final class ShardRetention {
             return "writing the labels of the oldest version";
         }
 
-        boolean hasDroppedBans =
-                runOnce(banPurge, onDone -> log.getBanDecisions().dropObsoleteRecords(context.partitioner(), onDone));
+        boolean hasDroppedBans = runOnce(banPurge, log.getBanDecisions()::dropObsoleteRecords);
         return log.getEdgeStore().dropHiddenEntries(retention.oldestVersion()) && hasDroppedBans
                 ? null
                 : "rewriting its edges and bans";
