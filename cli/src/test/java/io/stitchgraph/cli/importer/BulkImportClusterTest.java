@@ -3,12 +3,14 @@ package io.stitchgraph.cli.importer;
 import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
 import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.cli.cluster.TestPorts;
 import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.BulkLoad;
 import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.LoadPart;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
@@ -97,6 +99,64 @@ class BulkImportClusterTest {
                                 client.readComponent("path:0", mode).component().bannedCount()))
                 .as("the unban of path:2 follows the edges, and that of path:3 does not undo the other part's ban")
                 .containsExactly(3L, 2L);
+    }
+
+    @Test
+    void refusesTheNameOfAnUndoneLoad() throws IOException {
+        String[] command = {"import", "--bulk", "--load-name=undone", writePath("edges.csv", 0, 5)};
+        runSuccessfully(cluster, command);
+        String operationId = client.listOperations().getLast().operationId();
+        runSuccessfully(cluster, "remove", "load", operationId, "--dry-run");
+        runSuccessfully(cluster, command);
+        runSuccessfully(cluster, "remove", "load", operationId, "--yes");
+
+        Result rerun = runCommand(cluster, command);
+
+        assertThat(rerun.exitCode()).isOne();
+        assertThat(rerun.error()).contains("pass another --load-name");
+    }
+
+    @Test
+    void acceptsRequiredVersionAndResumesCheckpointAfterRetention() throws IOException {
+        Path checkpoint = directory.resolve("checkpoint");
+        String edges = writePath("edges.csv", 0, 25_000);
+        String rows = Files.readString(Path.of(edges));
+        writeFile("edges.csv", rows + "path:1,null\n");
+        runCommand(cluster, "import", "--stream", "--max-bad-rows=0", "--checkpoint=" + checkpoint, edges);
+        long earlierVersion = client.readVersion();
+        client.writeBans(List.of("path:1"), true);
+        runSuccessfully(cluster, "retain", Long.toString(client.readVersion()), "--yes");
+
+        assertThat(client.withRequiredVersion(() -> earlierVersion).readVersion())
+                .isGreaterThan(earlierVersion);
+        assertThatThrownBy(client.withRequiredVersion(() -> 2)::readVersion)
+                .hasMessageContaining("precedes this cluster");
+        writeFile("edges.csv", rows);
+        assertThat(runSuccessfully(cluster, "import", "--checkpoint=" + checkpoint, edges)
+                        .error())
+                .contains("resuming after");
+    }
+
+    @Test
+    void refusesBanListThatMissesTheClustersNodes() throws IOException {
+        client.writeEdges(List.of(new Edge("account:5001", "card:7"), new Edge("account:alice", "card:7")));
+        while (client.getStatus().graph().largestComponents().isEmpty()) {
+            LockSupport.parkNanos(20_000_000);
+        }
+        String ids = writeFile("ids.csv", "account_id\n5001\n5002\n");
+        String headerless = writeFile("headerless.csv", "alice\n5001\n5002\n");
+
+        assertThat(runCommand(cluster, "import", "--bans", ids).error()).contains("--node-prefix PREFIX");
+        assertThat(runCommand(cluster, "import", "--bans", "--node-prefix=account:", headerless)
+                        .error())
+                .contains("headerless.csv:1: ", "--no-header");
+        assertThat(readSize("5001", ReadMode.FRESH)).isZero();
+
+        runSuccessfully(cluster, "import", "--bans", "--node-prefix=", ids);
+        runSuccessfully(cluster, "import", "--bans", "--node-prefix=account:", ids);
+        runSuccessfully(cluster, "import", "--bans", "--node-prefix=account:", "--no-header", headerless);
+        assertThat(client.readComponent("card:7", ReadMode.FRESH).component().bannedCount())
+                .isEqualTo(2);
     }
 
     @Test

@@ -31,6 +31,14 @@ public final class ColumnNames {
     private static final Pattern IDENTIFIER = Pattern.compile(
             "(?:source|src|from|sender|payer|target|dst|destination|dest|to|receiver|recipient|payee|counterparty"
                     + "|billing|shipping)?" + KIND + KEY_WORD + "*");
+
+    /** A kind after any words, as in payment_card_id. The further kinds are no evidence that a column holds the keys to select. */
+    private static final Pattern QUALIFIED_IDENTIFIER = Pattern.compile(".*?(" + KIND
+            + "|merchant|wallet|session|order|payment|transaction|terminal|store|shop|cookie|browser|bank|product|company|location)"
+            + "(?:id|key|number|num|no|uuid|hash|token|fingerprint)+");
+
+    private static final Pattern IP_NAME =
+            Pattern.compile("(?i)(.*[ _.-])?ip[ _.-]?(addr(ess)?)?[ _.-]?" + KEY_WORD + "?");
     private static final Pattern GENERIC_KEY = Pattern.compile("(node|vertex|entity|ip|key)" + KEY_WORD + "*");
     private static final Pattern ATTRIBUTE = Pattern.compile("(edge)?type|weight|amount|timestamp");
     private static final Pattern KIND_QUALIFIER =
@@ -103,6 +111,10 @@ public final class ColumnNames {
         return List.of("type", "edgetype").contains(normalizeName(field)) || hasName(field, "~label");
     }
 
+    public static boolean isNoteName(String field) {
+        return hasName(field, "reason") || hasName(field, "reference");
+    }
+
     public static boolean isBannedName(String field) {
         return BANNED.matcher(normalizeName(field)).matches();
     }
@@ -167,6 +179,19 @@ public final class ColumnNames {
                     : neo4jId.group(2).toLowerCase(Locale.ROOT).replace(':', '_');
         }
         Matcher identifier = IDENTIFIER.matcher(normalizeName(field));
+        return identifier.matches() ? identifier.group(1).replace("acct", "account") : null;
+    }
+
+    /** Like {@link #findKind}, for a column that is known to hold keys. It also knows names such as "ip_id" and "primary_device_id". */
+    static @Nullable String findIdKind(String field) {
+        String kind = findKind(field);
+        if (kind != null || isNeo4jId(field) || normalizeName(field).isEmpty()) {
+            return kind;
+        }
+        if (IP_NAME.matcher(field).matches()) {
+            return "ip";
+        }
+        Matcher identifier = QUALIFIED_IDENTIFIER.matcher(normalizeName(field));
         return identifier.matches() ? identifier.group(1).replace("acct", "account") : null;
     }
 

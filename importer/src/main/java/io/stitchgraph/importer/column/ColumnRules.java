@@ -10,15 +10,13 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.math.NumberUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules for the whole columns of one table, such as "a key column does not consist of flags". They use only counts,
  * maxima and properties of every value, so the order of the rows does not matter. One thread owns it.
  */
 public final class ColumnRules {
-    /** A header below a title, or a second header, adds this many words to a column of ban states. */
-    private static final int MAX_WORDS_AMONG_STATES = 2;
-
     private enum Property {
         BOOLEAN(cell -> BooleanCells.parseBoolean(cell) != null),
         ONE_CHARACTER(cell -> cell.length() == 1),
@@ -41,8 +39,6 @@ public final class ColumnRules {
         long valueCount;
         long trueCount;
         long falseCount;
-        boolean hasOtherDigits;
-        boolean hasUnban;
 
         boolean hasOnly(Property property) {
             return valueCount > 0 && properties.contains(property);
@@ -53,7 +49,7 @@ public final class ColumnRules {
     private final ColumnMapping mapping;
     private final InputOptions options;
     private final List<Column> columns;
-    private final boolean searchesStates;
+    private final @Nullable BanStateSearch stateSearch;
 
     /** Many lists of numbered nodes start with the counts of their nodes and edges. N nodes have ids up to N. */
     private long statedNodeCount = -1;
@@ -65,8 +61,7 @@ public final class ColumnRules {
         this.mapping = mapping;
         this.options = options;
         this.columns = Stream.generate(Column::new).limit(table.width()).toList();
-        this.searchesStates =
-                mapping.isBanList() && mapping.valueIndex() == ColumnMapping.NONE && options.bannedColumn == null;
+        this.stateSearch = lacksStateColumn(mapping, options) ? new BanStateSearch(table, mapping, options) : null;
         if (table.header() == null && options.hasHeader == null && !mapping.isBanList() && table.width() == 2) {
             statedNodeCount = NumberUtils.toLong(table.rows().getFirst().getField(0), -1);
         }
@@ -75,7 +70,7 @@ public final class ColumnRules {
     /** A partitioned table has its column of ban states only in directory names, such as banned=false. */
     public static void checkPartitions(String path, TableSample table, ColumnMapping mapping, InputOptions options)
             throws InputException {
-        if (!mapping.isBanList() || mapping.valueIndex() != ColumnMapping.NONE || options.bannedColumn != null) {
+        if (!lacksStateColumn(mapping, options)) {
             return;
         }
         for (String segment : StringUtils.split(path, '/')) {
@@ -88,8 +83,12 @@ public final class ColumnRules {
         }
     }
 
+    private static boolean lacksStateColumn(ColumnMapping mapping, InputOptions options) {
+        return mapping.isBanList() && mapping.valueIndex() == ColumnMapping.NONE && options.bannedColumn == null;
+    }
+
     public boolean readsEveryColumn() {
-        return searchesStates;
+        return stateSearch != null;
     }
 
     public void addRow(Row row) {
@@ -103,10 +102,8 @@ public final class ColumnRules {
                 statedNodeCount = -1;
             }
         }
-        for (int index = 0; searchesStates && index < columns.size(); index++) {
-            if (!mapping.isKeyColumn(index) && !options.isMissing(row.getField(index))) {
-                countValue(columns.get(index), row.getField(index));
-            }
+        if (stateSearch != null) {
+            stateSearch.addRow(row);
         }
         rowCount++;
     }
@@ -129,39 +126,27 @@ public final class ColumnRules {
 
     private static void countValue(Column column, String cell) {
         Boolean state = BooleanCells.parseBanState(cell);
-        column.hasUnban |= Boolean.FALSE.equals(state) && cell.regionMatches(true, 0, "unb", 0, 3);
         column.valueCount++;
         column.trueCount += Boolean.TRUE.equals(state) ? 1 : 0;
         column.falseCount += Boolean.FALSE.equals(state) ? 1 : 0;
-        column.hasOtherDigits = column.hasOtherDigits || (state == null && FieldShapes.hasDigit(cell));
     }
 
     /** Follows the last row. Throws if a column is not what the mapping takes it for. */
     public void checkColumns() throws InputException {
-        for (int index = 0; searchesStates && index < columns.size(); index++) {
-            Column column = columns.get(index);
-            long wordCount = column.valueCount - column.trueCount - column.falseCount;
-            boolean holdsStates = column.falseCount > 0
-                    && !column.hasOtherDigits
-                    && wordCount <= Math.min(MAX_WORDS_AMONG_STATES, column.trueCount + column.falseCount);
-            if (!mapping.isKeyColumn(index) && (holdsStates || column.hasUnban)) {
-                throw table.createError(
-                        table.describeColumn(index) + " holds booleans or states, and may say which nodes are"
-                                + " banned; pass --banned-column " + (index + 1)
-                                + " if it does, and otherwise --banned-column ''");
-            }
+        if (stateSearch != null) {
+            stateSearch.checkColumns();
         }
         for (KeyColumn key : options.hasVerbatimKeys ? List.<KeyColumn>of() : mapping.keys()) {
             checkKeyColumn(key);
         }
         List<KeyColumn> numberedKinds = mapping.keys().stream()
                 .filter(key -> key.prefix() == null
-                        && ColumnNames.findKind(table.getName(key.index())) != null
+                        && ColumnNames.findIdKind(table.getName(key.index())) != null
                         && columns.get(key.index()).hasOnly(Property.INTEGER))
                 .toList();
         // Serial numbers grow, so two such columns collide later even if they do not in this file.
         if (numberedKinds.stream()
-                        .map(key -> ColumnNames.findKind(table.getName(key.index())))
+                        .map(key -> ColumnNames.findIdKind(table.getName(key.index())))
                         .distinct()
                         .count()
                 > 1) {

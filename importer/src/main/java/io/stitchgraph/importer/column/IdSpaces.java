@@ -66,7 +66,7 @@ public final class IdSpaces {
     }
 
     private static @Nullable String findKind(TableSample table, KeyColumn key) {
-        return ColumnNames.findKind(table.getName(key.index()));
+        return ColumnNames.findIdKind(table.getName(key.index()));
     }
 
     /** Returns null if an equal id can only name the same thing, as a typed key or a random UUID does. */

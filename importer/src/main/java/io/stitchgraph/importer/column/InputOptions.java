@@ -163,14 +163,14 @@ public final class InputOptions {
             paramLabel = "COLUMN",
             description = "With --bans, the column of reasons, or '' for none. Default: one named reason.")
     @Nullable
-    String reasonColumn;
+    public String reasonColumn;
 
     @Option(
             names = "--reference-column",
             paramLabel = "COLUMN",
             description = "With --bans, the column of references, or '' for none. Default: one named reference.")
     @Nullable
-    String referenceColumn;
+    public String referenceColumn;
 
     @Option(names = "--oldest-first", description = "State that the ban lists are read from the oldest to the newest.")
     public boolean isOldestFirst;
@@ -217,6 +217,11 @@ public final class InputOptions {
     /** Returns false if the options read every input as a table. */
     public boolean readsExports() {
         return !isBanList && links.isEmpty();
+    }
+
+    /** Returns true if an option states the prefix of a ban list's nodes, which may be empty. */
+    public boolean hasNodePrefix() {
+        return nodePrefix != null;
     }
 
     /** Returns true if a prefix changes the keys of the input. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TextRowRules {
     private static final Set<String> TOTAL_LABELS = Set.of("total", "totals", "subtotal", "grand total");
+    private static final Pattern ROW_COUNT_LINE = Pattern.compile("COPY [0-9]+");
 
     private final TableSample table;
     private final ColumnMapping mapping;
@@ -64,6 +66,9 @@ final class TextRowRules {
         }
         if (!options.hasVerbatimKeys && isTotalLabel(row.getField(0))) {
             return "expected data but found a row of totals; remove it, or pass --verbatim-keys if it is data";
+        }
+        if (!options.hasVerbatimKeys && table.width() == 1 && isRowCountLine(row.getField(0))) {
+            return "expected data but found psql's count of rows; remove it, or pass --verbatim-keys if it is data";
         }
         boolean isQuoted = !options.quote.isEmpty() && textRow.line().contains(options.quote);
         if (isQuoted && !options.allowsMultiLineFields && enclosesRows(row)) {
@@ -174,6 +179,10 @@ final class TextRowRules {
                                 && !FieldShapes.isInteger(rest.replace(" ", ""))
                                 && !expectsSpaces
                                 && !FieldShapes.canHaveSpaces(first)));
+    }
+
+    private static boolean isRowCountLine(String cell) {
+        return cell.startsWith("C") && ROW_COUNT_LINE.matcher(cell).matches();
     }
 
     private static boolean isTotalLabel(String cell) {

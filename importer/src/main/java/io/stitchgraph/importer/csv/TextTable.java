@@ -130,6 +130,12 @@ public final class TextTable implements Table {
 
     @Override
     public void readRows(RowMapper mapper) throws IOException {
+        if (sample.header() != null
+                && headerLineNumber > 0
+                && options.hasHeader == null
+                && options.getColumnNames().isEmpty()) {
+            mapper.acceptDetectedHeader(sample.header());
+        }
         new RowPass(mapper).readRows();
     }
 

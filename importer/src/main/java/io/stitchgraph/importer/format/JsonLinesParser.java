@@ -370,11 +370,8 @@ public final class JsonLinesParser {
             sink.acceptBareNode(lineNumber, node);
             return null;
         }
-        if (node == null
-                || banned == null
-                || !banned.isBoolean()
-                || hasVersion() != tokens.containsKey(Field.VERSION)) {
-            return "a ban change needs a string 'node', a boolean 'banned' and optionally an integer 'version'";
+        if (node == null || banned == null || !banned.isBoolean()) {
+            return "a ban change needs a string 'node' and a boolean 'banned'";
         }
         boolean isFromExport = isExportBanChange();
         if (isFromExport) {
@@ -387,7 +384,7 @@ public final class JsonLinesParser {
                 new BanChange(
                         node,
                         banned == JsonToken.VALUE_TRUE,
-                        getVersion(),
+                        isFromExport ? getVersion() : 0,
                         getNoteText(Field.REASON),
                         getNoteText(Field.REFERENCE),
                         isFromExport ? getNoteText(Field.TOKEN_NAME) : null,

@@ -127,6 +127,7 @@ public final class JsonTable implements Table {
     public Row parseRow(long lineNumber, String line, @Nullable ColumnMapping mapping) throws IOException {
         List<String> fieldNames = new ArrayList<>();
         List<String> cells = new ArrayList<>();
+        Map<String, String> otherFields = mapping != null && mapping.isBanList() ? new HashMap<>() : null;
         try (JsonParser json = JsonLinesParser.JSON_FACTORY.createParser(line)) {
             if (json.nextToken() != JsonToken.START_OBJECT) {
                 throw new InputException(lineNumber, "expected a JSON object");
@@ -162,6 +163,9 @@ public final class JsonTable implements Table {
                         throw new InputException(lineNumber, "the field '" + name + "' appears twice");
                     }
                 }
+                if (otherFields != null && (index == null || json.currentToken() == JsonToken.START_OBJECT)) {
+                    collectValues(json, key, otherFields);
+                }
                 json.skipChildren();
             }
             if (json.nextToken() != null) {
@@ -170,11 +174,24 @@ public final class JsonTable implements Table {
         } catch (JsonProcessingException e) {
             throw new InputException(lineNumber, JsonLinesParser.describeSyntaxError(e));
         }
-        Row row = new Row(lineNumber, cells);
+        Row row = new Row(lineNumber, cells, otherFields == null ? Map.of() : otherFields);
         if (mapping != null) {
             checkFieldNames(row, fieldNames, mapping);
         }
         return row;
+    }
+
+    /** Consumes the current value of json. A note is one value, whatever its structure. */
+    private static void collectValues(JsonParser json, String path, Map<String, String> valuesByPath)
+            throws IOException {
+        if (json.currentToken() == JsonToken.START_OBJECT && !ColumnNames.isNoteName(path)) {
+            for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+                json.nextToken();
+                collectValues(json, path + "." + name.toLowerCase(Locale.ROOT), valuesByPath);
+            }
+        } else if (json.currentToken() != JsonToken.VALUE_NULL && !json.isNaN()) {
+            valuesByPath.put(path, JsonLinesParser.readValueText(json));
+        }
     }
 
     /** An absent field is a missing value only if the line has another key field, and none that is spelled like it. */

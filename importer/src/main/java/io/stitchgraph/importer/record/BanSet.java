@@ -46,7 +46,7 @@ public final class BanSet {
 
         private State mergeWith(State later) {
             return new State(
-                    selectListRow(listRow, later.listRow),
+                    later.listRow != null ? later.listRow : listRow,
                     later.exportBan != null ? later.exportBan : exportBan,
                     hasExportUnban || later.hasExportUnban,
                     createsNode || later.createsNode);
@@ -101,12 +101,5 @@ public final class BanSet {
 
     private void addState(String node, State state) {
         states.merge(node, state, State::mergeWith);
-    }
-
-    /** The later row wins, unless both have a version and its version is lower. */
-    private static @Nullable BanChange selectListRow(@Nullable BanChange earlier, @Nullable BanChange later) {
-        return later == null || (earlier != null && later.version() > 0 && later.version() < earlier.version())
-                ? earlier
-                : later;
     }
 }

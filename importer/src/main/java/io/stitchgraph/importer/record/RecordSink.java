@@ -46,6 +46,7 @@ public final class RecordSink {
     private final BanSet bans = new BanSet();
     private final BanOrder banOrder;
     private final List<String> bareNodes = new ArrayList<>();
+    private final Map<String, String> headerLocationsByKey = new LinkedHashMap<>();
     private final ExportSet exports = new ExportSet();
     private final Map<BlockHash, Set<BlockHash>> blocksBySecret = new LinkedHashMap<>();
     private final PrintWriter errorWriter;
@@ -87,6 +88,7 @@ public final class RecordSink {
         bans.addAll(sibling.bans);
         exports.addAll(sibling.exports);
         bareNodes.addAll(sibling.bareNodes);
+        headerLocationsByKey.putAll(sibling.headerLocationsByKey);
         sibling.blocksBySecret.forEach((secret, hashes) -> getBlocks(secret).addAll(hashes));
         edgeCount += sibling.edgeCount;
         missingCellCount += sibling.missingCellCount;
@@ -200,6 +202,18 @@ public final class RecordSink {
     /** Returns true if key is valid, and otherwise reports it. */
     boolean checkKey(long lineNumber, String name, String key) throws InputException {
         return checkValue(lineNumber, name, key, validator.findKeyError(key)) && checkSpelling(lineNumber, key);
+    }
+
+    /** Receives the node that the header of a ban list would ban if it were a row. */
+    void addHeaderKey(long lineNumber, String key) {
+        if (isValidKey(key)) {
+            headerLocationsByKey.put(key, inputName + ":" + lineNumber);
+        }
+    }
+
+    /** Returns FILE:LINE for each key of {@link #addHeaderKey}. */
+    public Map<String, String> getHeaderLocations() {
+        return headerLocationsByKey;
     }
 
     public void countMissingCell() {

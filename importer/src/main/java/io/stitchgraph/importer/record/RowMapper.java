@@ -79,6 +79,13 @@ public final class RowMapper {
         columnRules.checkColumns();
     }
 
+    /** Receives a header that no option has stated. */
+    public void acceptDetectedHeader(Row header) {
+        if (mapping.isBanList()) {
+            sink.addHeaderKey(header.lineNumber(), getKey(header, keys[0]));
+        }
+    }
+
     public void rejectRow(Row row, String reason) throws InputException {
         sink.rejectRow(row.lineNumber(), reason);
     }
@@ -119,8 +126,8 @@ public final class RowMapper {
                             node,
                             isBanned,
                             0,
-                            getNoteText(row, mapping.reasonIndex()),
-                            getNoteText(row, mapping.referenceIndex()),
+                            getNoteText(row, mapping.reasonIndex(), options.reasonColumn, "reason"),
+                            getNoteText(row, mapping.referenceIndex(), options.referenceColumn, "reference"),
                             null,
                             null));
         }
@@ -139,8 +146,12 @@ public final class RowMapper {
         }
     }
 
-    private static @Nullable String getNoteText(Row row, int index) {
-        return index == ColumnMapping.NONE ? null : BanOptions.normalizeText(row.getField(index));
+    /** The first lines of JSON Lines may lack the field defaultName, which then has no column. */
+    private static @Nullable String getNoteText(Row row, int index, @Nullable String option, String defaultName) {
+        if (index != ColumnMapping.NONE) {
+            return BanOptions.normalizeText(row.getField(index));
+        }
+        return option == null ? BanOptions.normalizeText(row.otherFields().get(defaultName)) : null;
     }
 
     private static String getKey(Row row, KeyColumn column) {

@@ -97,7 +97,8 @@ final class BanWriter {
             try {
                 return changeBans(listClient, batch, banned, basedOnVersion);
             } catch (StitchgraphException exception) {
-                if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                if (exception.getCode() != ErrorCode.INVALID_ARGUMENT
+                        && exception.getCode() != ErrorCode.VERSION_EXPIRED) {
                     throw exception;
                 }
                 return changeBans(listClient, batch, banned, 0);

@@ -85,6 +85,7 @@ public final class BulkImport {
      */
     public long loadEdges(InputReader.Plan plan, RecordSink sink, boolean skipsBadRows) throws IOException {
         checkNotFailed(load.getInitialStatus());
+        checkNoLaterRemoval(load.getInitialStatus());
         long skippedCount = checkpoint.bindOperation(load.getOperationId());
         load.addReceipts(checkpoint.getReceipts());
         long earlierBlockedCount = checkpoint.getBlockedCount();
@@ -101,8 +102,9 @@ public final class BulkImport {
                         + ", which an explicit --max-bad-rows would skip");
             }
             clusterWriter.getSession().admitExports(sink); // A pipe shows its exports only now.
+            clusterWriter.checkBanLists(sink);
             finishPart(sink, computeDigest(edgeDigest, sink), progressListener);
-        } catch (IOException e) {
+        } catch (IOException | IllegalArgumentException e) {
             throw cancelLoad(e);
         } catch (StitchgraphException e) {
             if (e.getCode() == ErrorCode.INVALID_ARGUMENT || e.getCode() == ErrorCode.PAYLOAD_TOO_LARGE) {
@@ -218,6 +220,23 @@ public final class BulkImport {
             checkpoint.deleteFile();
             throw new IOException("operation " + status.operationId() + " has failed and left "
                     + describeRemains(status) + ": " + status.error());
+        }
+    }
+
+    /** A load that is done takes no edge, so this run cannot replace what a removal, such as the load's undo, has taken since. */
+    private void checkNoLaterRemoval(OperationStatus status) throws IOException {
+        Long loadVersion = status.version();
+        for (OperationStatus other : loadVersion == null ? List.<OperationStatus>of() : client.listOperations()) {
+            if (other.kind().equals("removal")
+                    && !other.name().startsWith("dry run ")
+                    && Objects.requireNonNullElse(other.version(), 0L) > Objects.requireNonNull(loadVersion)) {
+                checkpoint.deleteFile();
+                throw new IOException(
+                        "operation " + status.operationId() + " has loaded this name in version " + loadVersion
+                                + ", and the removal " + other.operationId()
+                                + " may have taken its edges since; nothing was imported."
+                                + " To load them again, pass another --load-name");
+            }
         }
     }
 

@@ -42,6 +42,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     private final RestoreSession session;
     private final AcknowledgedVersions acknowledgedVersions;
     private final BanWriter banWriter;
+    private final InputOptions inputOptions;
     private final PrintWriter errorWriter;
     private EdgeWriter writer;
 
@@ -49,6 +50,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     private volatile long otherWriterEdgeCount;
 
     private boolean isInsideExport;
+    private boolean hasCheckedBanLists;
     private long version;
     private long edgeVersion;
     private @Nullable Long pinnedVersion;
@@ -69,6 +71,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
             boolean expectsEveryShard,
             PrintWriter errorWriter) {
         this.errorWriter = errorWriter;
+        inputOptions = input;
         client = new StitchgraphClient(options);
         exportClient = new StitchgraphClient(options.setAllowPlaceholders(true));
         session = new RestoreSession(client, input, mode, expectsEveryShard, this::addAcknowledgedVersion);
@@ -187,9 +190,18 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         return client.readVersion();
     }
 
+    /** Runs {@link BanListCheck} once. */
+    void checkBanLists(RecordSink sink) {
+        if (!hasCheckedBanLists) {
+            hasCheckedBanLists = true;
+            new BanListCheck(client, inputOptions).checkNodes(sink);
+        }
+    }
+
     /** Writes the blocks and bans of sink, whose exports the session has admitted. It precedes every visible edge. */
     public ExportConflicts writeBans(RecordSink sink) {
         BanSet bans = sink.getBans();
+        checkBanLists(sink);
         new ExportBlocks(client, sink, errorWriter).writeBlocks(this::observeVersion);
         conflicts = banWriter.writeExportBans(bans, errorWriter);
         writeListStates(bans, bans.selectNodes(state -> !state.isFromExport() && state.banned()), true);
@@ -257,8 +269,22 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     }
 
     private @Nullable String findReadRefusal(long readVersion) {
+        return findRefusal(() -> {
+            try {
+                client.readComponents(List.of(), ReadMode.pinned(readVersion));
+            } catch (StitchgraphException exception) {
+                if (exception.getCode() != ErrorCode.VERSION_EXPIRED) {
+                    throw exception;
+                }
+                // A retention keeps the writes of the versions that it passes.
+                client.withRequiredVersion(() -> readVersion).readVersion();
+            }
+        });
+    }
+
+    private static @Nullable String findRefusal(Runnable call) {
         try {
-            client.readComponents(List.of(), ReadMode.pinned(readVersion));
+            call.run();
             return null;
         } catch (StitchgraphException exception) {
             if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {

@@ -224,4 +224,14 @@ class ColumnSelectionTest extends InputTestBase {
         assertThat(sink.getBadRowCount()).isZero();
         assertThat(edges).isEmpty();
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ip_id", "client_ip", "merchant_id", "payment_card_id", "primaryDeviceId"})
+    void refusesNumberedIdsOfAnotherKindWithoutPrefixes(String name) throws IOException {
+        String content = "account_id," + name + "¶1001,1002¶1002,1003¶";
+        assertThatThrownBy(() -> parseCase(content, "--source-column=account_id --link=" + name))
+                .hasMessageContaining("different kinds of ids");
+        parseCase(content.replace(name, "parent_account_id"), "--source-column=1 --target-column=2");
+        assertThat(formatEdges()).isEqualTo("1001-1002 1002-1003");
+    }
 }

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.gateway.read;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.gateway.call.MetadataBarrier;
 import io.stitchgraph.protocol.gateway.call.Request;
 
 /**
@@ -12,7 +13,7 @@ import io.stitchgraph.protocol.gateway.call.Request;
 public final class VersionCheck {
     private VersionCheck() {}
 
-    /** Also accepts a version that only the end of a restore has skipped. */
+    /** Also accepts a version that only the end of a restore has skipped, or that a retention has passed. */
     public static Request<Long> createRequest(Services services, long version, Callback<Long> callback) {
         var onRead = new Callback<Long>() {
             @Override
@@ -22,11 +23,19 @@ public final class VersionCheck {
 
             @Override
             public void handleFailure(ErrorCode code, String message) {
-                if (code == ErrorCode.INVALID_ARGUMENT
-                        && services.metadataBarrier().getNewestRecoveryEpochs().isRestoreVersion(version)) {
+                MetadataBarrier barrier = services.metadataBarrier();
+                if (code != ErrorCode.INVALID_ARGUMENT && code != ErrorCode.VERSION_EXPIRED) {
+                    callback.handleFailure(code, message);
+                } else if (barrier.getNewestRecoveryEpochs().isRestoreVersion(version)
+                        || (code == ErrorCode.VERSION_EXPIRED && barrier.findGap(version) == null)) {
                     callback.handleSuccess(version);
                 } else {
-                    callback.handleFailure(code, message);
+                    callback.handleFailure(
+                            ErrorCode.INVALID_ARGUMENT,
+                            code == ErrorCode.INVALID_ARGUMENT
+                                    ? message
+                                    : "version=%d was skipped in a recovery, or precedes this cluster"
+                                            .formatted(version));
                 }
             }
         };
