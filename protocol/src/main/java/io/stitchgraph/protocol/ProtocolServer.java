@@ -227,6 +227,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         return new ActivityReporter(context, replicas, jobs).listActivities();
     }
 
+    /** Returns the relay that this server uses, or null if it talks to the root directly. */
+    public @Nullable Integer getRelayId() {
+        return rootLink.getRelayId();
+    }
+
     public GraphService getService() {
         return gateway;
     }

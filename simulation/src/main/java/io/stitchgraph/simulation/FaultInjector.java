@@ -174,7 +174,7 @@ final class FaultInjector {
             return false;
         }
         LOGGER.info("injecting {} on serverId={}", fault, serverId);
-        faultCounts.merge(fault.name(), 1L, Long::sum);
+        countFault(fault.name());
         recoveryCauses.recordFault(fault, cluster.getScheduler().getNanoTime());
         if (isDamaging(fault)) {
             cluster.countDamage(serverId);
@@ -193,6 +193,14 @@ final class FaultInjector {
                 legacyRuns.convertCheckpoints(cluster.getServer(serverId).getDisk());
             }
         });
+    }
+
+    void startRelayFaults(RecordingClient client, SplittableRandom relayRandom) {
+        new RelayFaults(cluster, this, processFaults, client, relayRandom).scheduleNextFault();
+    }
+
+    void countFault(String name) {
+        faultCounts.merge(name, 1L, Long::sum);
     }
 
     boolean isStopped() {

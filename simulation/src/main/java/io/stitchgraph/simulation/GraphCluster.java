@@ -381,6 +381,10 @@ final class GraphCluster {
             loop.execute(() -> Objects.requireNonNull(protocol).registerJob(kind, factory));
         }
 
+        Optional<Integer> findRelayId() {
+            return Optional.ofNullable(protocol).map(ProtocolServer::getRelayId);
+        }
+
         /** Returns the background work that is in progress, or that was when the process stopped. */
         Set<String> listActivities() {
             Set<String> activities = new TreeSet<>(protocol == null ? Set.of() : protocol.listActivities());

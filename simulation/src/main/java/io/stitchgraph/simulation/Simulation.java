@@ -38,7 +38,7 @@ final class Simulation {
     private final SplittableRandom feedRandom;
     private final SplittableRandom retentionRandom;
 
-    /** Whether the seed may have operations, {@link TargetedFaults} and {@link LegacyRuns}. */
+    /** Whether the seed may have operations, {@link TargetedFaults}, {@link RelayFaults} and {@link LegacyRuns}. */
     private final boolean hasExtensions;
 
     private final boolean hasOperations;
@@ -127,6 +127,10 @@ final class Simulation {
             operations.startOperations();
         }
         faults.startFaults();
+        if (hasExtensions && !config.faults().isEmpty()) {
+            faults.startRelayFaults(
+                    client, new SplittableRandom(~config.settings().hashSeed()));
+        }
         if (hasExtensions && Draws.drawChance(targetRandom, TARGETED_FAULTS_PROBABILITY)) {
             new TargetedFaults(cluster, faults, config, targetRandom.split()).pollActivities();
         }

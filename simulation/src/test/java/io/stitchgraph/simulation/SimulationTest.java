@@ -61,6 +61,7 @@ class SimulationTest {
                         "stops_in_upload",
                         "stops_in_labeling",
                         "damage_in_snapshot_write")
+                .contains("fault_relay_without_members", "fault_second_relay_fallback")
                 .contains("uneven_restores_served", "uneven_restores_refused")
                 .containsAll(Arrays.stream(Fault.values())
                         .map(fault -> "fault_" + fault.name().toLowerCase(Locale.ROOT))

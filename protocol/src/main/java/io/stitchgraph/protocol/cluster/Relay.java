@@ -1,11 +1,10 @@
 package io.stitchgraph.protocol.cluster;
 
-import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Relay {
     private final ServerContext context;
     private final Publisher members;
-    private final Int2ObjectOpenHashMap<ShardUpdate> lastUpdates = new Int2ObjectOpenHashMap<>();
+    /** The only state of the stream, because a shipping status is valid only with the cuts of its own update. */
     private StreamMessage.@Nullable VersionUpdate lastVersionUpdate;
 
     Relay(ServerContext context) {
@@ -32,31 +31,15 @@ final class Relay {
     void addMember(int serverId, StreamMessage.Subscribe request, boolean isUpstreamLive) {
         members.addSubscriber(serverId, request, isUpstreamLive);
         if (isUpstreamLive && lastVersionUpdate != null) {
-            long version = lastVersionUpdate.version();
-            var heartbeat = new StreamMessage.VersionUpdate(
-                    lastVersionUpdate.rootLeaderId(),
-                    lastVersionUpdate.rootTerm(),
-                    version,
-                    version,
-                    List.of(),
-                    Bytes.EMPTY,
-                    /* banHashes= */ null,
-                    lastVersionUpdate.shipping(),
-                    lastVersionUpdate.blockVersion(),
-                    List.of());
-            members.sendVersionUpdate(serverId, heartbeat, shardId -> {
-                ShardUpdate update = lastUpdates.get(shardId);
-                return update == null ? null : update.toPosition();
-            });
+            StreamMessage.VersionUpdate heartbeat = lastVersionUpdate.toHeartbeat();
+            members.sendVersionUpdate(serverId, heartbeat, indexShardUpdates(heartbeat));
         }
     }
 
     void relayVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
         lastVersionUpdate = versionUpdate;
         if (members.hasSubscribers()) {
-            lastUpdates.clear();
-            versionUpdate.shardUpdates().forEach(update -> lastUpdates.put(update.shardId(), update));
-            members.publishVersionUpdate(versionUpdate, lastUpdates::get);
+            members.publishVersionUpdate(versionUpdate, indexShardUpdates(versionUpdate));
             context.addCount(Counter.RELAYED_FRAMES, 1);
         }
     }
@@ -69,5 +52,12 @@ final class Relay {
     Stream<Integer> refreshMemberShards() {
         members.removeLapsedSubscribers();
         return members.streamShardIds();
+    }
+
+    private static IntFunction<@Nullable ShardUpdate> indexShardUpdates(StreamMessage.VersionUpdate versionUpdate) {
+        var updatesByShard = new Int2ObjectOpenHashMap<ShardUpdate>(
+                versionUpdate.shardUpdates().size());
+        versionUpdate.shardUpdates().forEach(update -> updatesByShard.put(update.shardId(), update));
+        return updatesByShard::get;
     }
 }

@@ -28,6 +28,11 @@ public record ShippingStatus(
         }
     }
 
+    /** A destination's log up to cutIndex has every shipment through version. */
+    public record Coverage(long version, long cutIndex) {
+        public static final Coverage NONE = new Coverage(0, 0);
+    }
+
     /** A limit that concerns only the edges for destinationId. */
     public record DestinationLimit(int destinationId, Limit limit) {
         public static DestinationLimit decode(ByteReader reader) {
@@ -60,6 +65,16 @@ public record ShippingStatus(
             }
         }
         return minimum;
+    }
+
+    /**
+     * Returns what this status and the cut of update prove together. That is {@link Coverage#NONE} if the cut is unknown or
+     * from a version before this status, as in a heartbeat of a relay that runs release 0.6.0.
+     */
+    public Coverage computeCoverage(ShardUpdate update) {
+        return update.cutIndex() == ShardUpdate.UNKNOWN_CUT || update.version() < markers.version()
+                ? Coverage.NONE
+                : new Coverage(getLimit(update.shardId()).version(), update.cutIndex());
     }
 
     /** Returns the version through which every destination has its edges. */

@@ -108,6 +108,21 @@ public sealed interface StreamMessage extends Message {
             writer.writeVarint(blockVersion).writeList(shardUpdates, ShardUpdate::encode);
         }
 
+        /** Returns an update without changes that has this one's version, shipping status and cuts. */
+        public VersionUpdate toHeartbeat() {
+            return new VersionUpdate(
+                    rootLeaderId,
+                    rootTerm,
+                    version,
+                    version,
+                    List.of(),
+                    Bytes.EMPTY,
+                    /* banHashes= */ null,
+                    shipping,
+                    blockVersion,
+                    shardUpdates.stream().map(ShardUpdate::toPosition).toList());
+        }
+
         public VersionUpdate withShardUpdates(List<ShardUpdate> updates) {
             return new VersionUpdate(
                     rootLeaderId,

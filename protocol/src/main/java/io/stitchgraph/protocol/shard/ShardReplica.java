@@ -345,7 +345,7 @@ public final class ShardReplica implements StateMachine {
     /** update and status are from one version update. */
     public void handleUpdate(ShardUpdate update, ShippingStatus status) {
         handleUpdate(update);
-        barrier.handleStatus(status, update.cutIndex());
+        barrier.handleStatus(status, update);
         if (leadership != null) {
             leadership.leader().getShipping().handleStatus(status);
         }

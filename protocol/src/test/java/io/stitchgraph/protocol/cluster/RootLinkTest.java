@@ -3,9 +3,11 @@ package io.stitchgraph.protocol.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.StreamMessage.Subscribe;
 import io.stitchgraph.protocol.message.StreamMessage.VersionUpdate;
+import io.stitchgraph.protocol.message.VersionMarkers;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -95,6 +97,59 @@ final class RootLinkTest {
         server.runForMillis(1500);
         receiveVersionUpdate(0, 1);
         assertThat(server.takeReceiverIds(VersionUpdate.class)).isEmpty();
+    }
+
+    @Test
+    void sendsReturningMemberTheCutThatBelongsToTheShippingStatus() {
+        startLink(1, 0);
+        var request = new Subscribe(false, List.of(3), 0, 0, 0);
+        server.runTask(() -> link.handleSubscribe(2, request));
+        receiveCut(10, 100);
+        server.runForMillis(1500);
+        receiveCut(20, 200);
+        assertThat(server.takeMessages(VersionUpdate.class)).hasSize(1);
+
+        server.runTask(() -> link.handleSubscribe(2, request));
+
+        VersionUpdate heartbeat =
+                server.takeMessages(VersionUpdate.class).getFirst().message();
+        assertThat(heartbeat.shardUpdates())
+                .map(heartbeat.shipping()::computeCoverage)
+                .containsExactly(new ShippingStatus.Coverage(20, 200));
+    }
+
+    /** A relay of release 0.6.0 sends the first pair. */
+    @Test
+    void derivesNoCoverageFromAnOlderOrUnknownCut() {
+        ShippingStatus status = createStatus(20);
+
+        assertThat(List.of(createPosition(10, 100), createPosition(20, ShardUpdate.UNKNOWN_CUT)))
+                .map(status::computeCoverage)
+                .containsOnly(ShippingStatus.Coverage.NONE);
+    }
+
+    private static ShippingStatus createStatus(long version) {
+        return new ShippingStatus(
+                new ShippingStatus.Limit(version, 0), List.of(), 0, new VersionMarkers(version, 0, List.of()));
+    }
+
+    private static ShardUpdate createPosition(long version, long cutIndex) {
+        return new ShardUpdate(3, 0, version, cutIndex, List.of(), List.of());
+    }
+
+    private void receiveCut(long version, long cutIndex) {
+        var update = new VersionUpdate(
+                ROOT_LEADER_ID,
+                1,
+                version,
+                version,
+                List.of(),
+                Bytes.EMPTY,
+                null,
+                createStatus(version),
+                0,
+                List.of(createPosition(version, cutIndex)));
+        server.runTask(() -> link.handleVersionUpdate(0, update));
     }
 
     private void startLink(int serverId, int dedicatedThreshold) {

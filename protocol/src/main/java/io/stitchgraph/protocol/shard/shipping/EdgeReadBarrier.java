@@ -7,7 +7,9 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.ShippingStatus;
+import io.stitchgraph.protocol.message.ShippingStatus.Coverage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.shard.log.ShardLog;
 import java.util.ArrayList;
@@ -29,9 +31,6 @@ public final class EdgeReadBarrier {
     /** Longer than the interval of requested rounds. */
     private static final long PROGRESS_TIMEOUT_NANOS = 1000 * MILLISECOND;
 
-    /** The entries up to cutIndex have every shipment through version. */
-    private record Coverage(long version, long cutIndex) {}
-
     private record Waiter(long version, long startNanos, Runnable task) {}
 
     private final ServerContext context;
@@ -42,7 +41,7 @@ public final class EdgeReadBarrier {
     private final SequencedMap<Caller, Waiter> waiters = new LinkedHashMap<>();
 
     // The log has reached applied. Under load it never reaches newest, so next stays fixed until it is reached.
-    private Coverage applied = new Coverage(0, 0);
+    private Coverage applied = Coverage.NONE;
     private Coverage next = applied;
     private Coverage newest = applied;
 
@@ -68,12 +67,12 @@ public final class EdgeReadBarrier {
                 : 0;
     }
 
-    /** Takes the status and this shard's cut from one version update. */
-    public void handleStatus(ShippingStatus newStatus, long cutIndex) {
+    /** Takes the status and this shard's update from one version update. */
+    public void handleStatus(ShippingStatus newStatus, ShardUpdate update) {
         status = newStatus;
-        long version = status.getLimit(shardId).version();
-        if (version > newest.version()) {
-            newest = new Coverage(version, cutIndex);
+        Coverage coverage = status.computeCoverage(update);
+        if (coverage.version() > newest.version()) {
+            newest = coverage;
             // The read that has requested a version may wait on a follower.
             if (!waiters.isEmpty() || getEdgeVersion() < status.requestedVersion()) {
                 logAssignments.run();
