@@ -1,11 +1,11 @@
 package io.stitchgraph.protocol.gateway.listing;
 
 import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Slice;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.gateway.read.Read;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.message.GroupRequest;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,26 +27,29 @@ record MemberFinder(Services services, Read<?> read, long version, Consumer<byte
                 && sequence <= Integer.MAX_VALUE
                 && Labels.getHomeShard(label) < getShardCount()
                 && services.formatComponentId(label).equals(componentId)) {
-            scanShard(label, 0);
+            scanShard(label, 0, ListingCursor.START);
         } else {
             onResult.accept(null);
         }
     }
 
-    private void scanShard(long label, int scannedCount) {
+    /** A slice can be empty before the end of a shard's list, because a scan skips a bounded number of former members. */
+    private void scanShard(long label, int scannedCount, byte[] position) {
         if (scannedCount == getShardCount()) {
             onResult.accept(null);
             return;
         }
         int shardId = (Labels.getHomeShard(label) + scannedCount) % getShardCount();
-        var scan = new GroupRequest.Scan(GroupRequest.Scan.Kind.MEMBERS, label, version, ListingCursor.START, 1);
+        var scan = new GroupRequest.Scan(GroupRequest.Scan.Kind.MEMBERS, label, version, position, 1);
         services.bulkReads().submitSlice(read, 1, new ScanSlice(services, read, shardId, scan, 1, response -> {
-            List<byte[]> keys = GroupRequest.Scan.decodeSlice(response.payload(), ByteReader::readBytes)
-                    .items();
-            if (keys.isEmpty()) {
-                scanShard(label, scannedCount + 1);
+            Slice<byte[]> slice = GroupRequest.Scan.decodeSlice(response.payload(), ByteReader::readBytes);
+            byte[] nextPosition = slice.nextPosition();
+            if (!slice.items().isEmpty()) {
+                onResult.accept(slice.items().getFirst());
+            } else if (nextPosition != null) {
+                scanShard(label, scannedCount, nextPosition);
             } else {
-                onResult.accept(keys.getFirst());
+                scanShard(label, scannedCount + 1, ListingCursor.START);
             }
         }));
     }
