@@ -91,6 +91,25 @@ class SplitTest {
     }
 
     @Test
+    void storesEarlierSlicesOfWriteAgainIfRemovalPrecedesItsLastSlice() {
+        List<TextEdge> edges = new ArrayList<>(List.of(createEdge("a", "b"), createEdge("a", "blocked")));
+        edges.addAll(createStar("hub", 2000));
+        dropSlicesAfterTheFirst();
+        Call<Components> write = client.writeEdges(gatewayId, edges, List.of("a"), 30_000);
+        script.runFor(Duration.ofMillis(300));
+        assertThat(readNode("a").size()).isEqualTo(3);
+
+        removeNodes("a");
+        waitForVersion(startRemoval(Selection.selectNodes(List.of("blocked"), /* blocks= */ true)));
+        assertThat(write.isDone()).isFalse();
+        stopDropping();
+
+        Components result = client.waitForCall(write).getResult();
+        assertThat(result.nodes().getFirst().size()).isEqualTo(2);
+        assertThat(result.skippedEdges()).containsExactly(1);
+    }
+
+    @Test
     void takesWriteToShrunkenHeavyComponentFromGatewayThatMissedTheRemoval() {
         writeEdges(createStar("hub", HEAVY_THRESHOLD));
         String id = script.readNode(gatewayId, "hub").componentId();
@@ -173,6 +192,20 @@ class SplitTest {
         assertThat(countMembers(firstPage)).isEqualTo(leafCount + 1);
         assertThat(countMembers(readPage(new ListingStart.Node(Keys.encodeKey("hub"), false, ReadMode.FRESH))))
                 .isEqualTo(leafCount + 1 - 10_000);
+    }
+
+    @Test
+    void listsMembersByIdBehindThousandsOfFormerMembers() {
+        createStar("hub", 10_000).stream().gather(Gatherers.windowFixed(1000)).forEach(this::writeEdges);
+        writeEdges(createStar("ring", 20));
+        writeEdges(List.of(createEdge("ring", "hub")));
+        String id = readNode("hub").componentId();
+
+        removeNodes("hub");
+
+        assertThat(readNode("ring").componentId()).isEqualTo(id);
+        assertThat(countMembers(readPage(new ListingStart.ComponentId(id, false, ReadMode.FRESH))))
+                .isEqualTo(21);
     }
 
     /** The first block has a secret that the unblock cannot know, and the second has the same one. */
@@ -260,6 +293,13 @@ class SplitTest {
                 gatewayId,
                 DEFAULT_TIMEOUT_MILLIS,
                 (service, callback) -> service.listMembers(start, 1000, DEFAULT_TIMEOUT_MILLIS, callback)));
+    }
+
+    /** The check makes the gateway slice its next large write. */
+    private void dropSlicesAfterTheFirst() {
+        script.readNode(gatewayId, "a");
+        int[] appendCount = {0};
+        dropMessages(message -> isAppend(message) && appendCount[0]++ > 0);
     }
 
     private static boolean isAppend(Message message) {

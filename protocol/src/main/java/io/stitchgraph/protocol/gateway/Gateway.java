@@ -181,6 +181,7 @@ public final class Gateway implements GraphService {
             hubs.handleVersionUpdate(versionUpdate);
         }
         searches.handleVersionUpdate(versionUpdate);
+        services.recentChanges().runWaiters();
     }
 
     public void handleDisconnect(int serverId) {

@@ -225,6 +225,7 @@ public final class BanWrite extends Request<BanResult> {
                 failForTimeout();
                 return;
             }
+            markPossiblyStored();
             queuedParts.add(this);
             startCall(targets, ticket);
         }

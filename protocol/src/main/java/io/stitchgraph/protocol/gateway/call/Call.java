@@ -14,6 +14,9 @@ public interface Call {
 
     void handleFailure(ErrorCode code, String message);
 
+    /** Runs when the operation is sent again. An earlier copy may then take effect, whatever the response is. */
+    default void handleResend() {}
+
     /** Returns the call of a single request. */
     static Call createFor(Request<?> request, Consumer<CallResponse> onResponse) {
         return new Call() {

@@ -273,6 +273,9 @@ public final class Dispatcher implements GroupCaller {
             request =
                     new CallRequest(request.callId(), request.groupId(), new GroupRequest.Probe(pending.attemptCount));
         } else {
+            if (pending.attemptCount > 0) {
+                pending.call.handleResend();
+            }
             pending.payloadTargetId = targetId;
             pending.payloadAttemptCount = pending.attemptCount;
         }

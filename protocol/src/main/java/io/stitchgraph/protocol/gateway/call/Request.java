@@ -16,6 +16,7 @@ public abstract class Request<T> {
     private int admissionSlot;
     private @Nullable Request<?> child;
     private boolean isDone;
+    private boolean isPossiblyStored;
     private long startNanos;
     private long timeoutNanos;
     private long importId;
@@ -96,10 +97,22 @@ public abstract class Request<T> {
         }
     }
 
+    /** Records that a part of this write is stored, or may be. From then on no error tells the client that nothing is. */
+    public final void markPossiblyStored() {
+        isPossiblyStored = true;
+    }
+
     public final void fail(ErrorCode code, String message) {
-        if (markDone()) {
+        if (!markDone()) {
+            return;
+        }
+        if (message.equals(EXPIRED_MESSAGE) && selectsVersion()) {
+            callback.handleFailure(ErrorCode.UNAVAILABLE, message);
+        } else if (isPossiblyStored && code.isRejection()) {
             callback.handleFailure(
-                    message.equals(EXPIRED_MESSAGE) && selectsVersion() ? ErrorCode.UNAVAILABLE : code, message);
+                    ErrorCode.UNAVAILABLE, "a part of this write may be stored, and the rest is refused: " + message);
+        } else {
+            callback.handleFailure(code, message);
         }
     }
 

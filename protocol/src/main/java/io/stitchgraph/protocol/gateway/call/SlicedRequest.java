@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * A request that passes the {@link BulkQueue} as consecutive slices of its items. Without checks, one slice has all the
  * remaining items. A slice starts after its predecessor has succeeded, and the first failure ends the request.
  */
-public final class SlicedRequest<I, T> extends Request<T> {
+public class SlicedRequest<I, T> extends Request<T> {
     private static final int SLICE_OVERHEAD_COST = 8;
     private static final int KEY_BYTES_PER_COST = 128;
 
-    /** Creates the request of one slice. earlierResult is the merged result of the slices before it. */
+    /** Creates the request of the items from firstIndex on. earlierResult is the merged result of the slices before it. */
     public interface SliceFactory<I, T> {
-        Request<T> createRequest(List<I> items, boolean isLast, @Nullable T earlierResult, Callback<T> callback);
+        Request<T> createRequest(
+                List<I> items, int firstIndex, boolean isLast, @Nullable T earlierResult, Callback<T> callback);
     }
 
     private final ServerContext context;
@@ -52,9 +53,21 @@ public final class SlicedRequest<I, T> extends Request<T> {
     }
 
     @Override
-    public void start() {
+    public final void start() {
         queue.submitSlice(
                 this, Math.min(1, (startedCount + (double) BulkQueue.SLICE_COST) / items.size()), this::startSlice);
+    }
+
+    /** Must run onAccepted, now or later, or else {@link #restartSlices}. */
+    protected void handleSliceResult(T result, Runnable onAccepted) {
+        onAccepted.run();
+    }
+
+    /** Discards the results so far. The due times stay, so from half of the timeout on one slice has all items. */
+    protected final void restartSlices() {
+        startedCount = 0;
+        mergedResult = null;
+        start();
     }
 
     /** A request that is behind its due times catches up with a larger slice. */
@@ -66,17 +79,19 @@ public final class SlicedRequest<I, T> extends Request<T> {
             cost += Math.max(1, (double) byteCounter.applyAsInt(startedCount++) / KEY_BYTES_PER_COST);
         }
         boolean isLast = startedCount == items.size();
-        Request<T> slice =
-                factory.createRequest(items.subList(firstIndex, startedCount), isLast, mergedResult, new Callback<>() {
+        Request<T> slice = factory.createRequest(
+                items.subList(firstIndex, startedCount), firstIndex, isLast, mergedResult, new Callback<>() {
                     @Override
                     public void handleSuccess(T result) {
                         onEnd.run();
-                        mergedResult = mergedResult == null ? result : resultMerger.apply(mergedResult, result);
-                        if (isLast) {
-                            complete(mergedResult);
-                        } else {
-                            start();
-                        }
+                        handleSliceResult(result, () -> {
+                            mergedResult = mergedResult == null ? result : resultMerger.apply(mergedResult, result);
+                            if (isLast) {
+                                complete(mergedResult);
+                            } else {
+                                start();
+                            }
+                        });
                     }
 
                     @Override

@@ -2,9 +2,11 @@ package io.stitchgraph.protocol.gateway.lookup;
 
 import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.core.delta.ChangeDigest;
+import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.message.VersionMarkers;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +33,12 @@ public final class RecentChanges {
         }
     }
 
+    private record Waiter(Request<?> request, long version, Runnable task) {}
+
     private final List<Change> changes = new ArrayList<>();
     private final CoveredVersions versions = new CoveredVersions(() -> dropOldest(changes.size()));
     private VersionMarkers markers = VersionMarkers.NONE;
+    private List<Waiter> waiters = new ArrayList<>();
     private int byteCount;
     private boolean expectsDigests = true;
 
@@ -50,6 +55,46 @@ public final class RecentChanges {
     /** Returns a version from that of the last removal up to version, or 0 if there is none, to version. */
     public long boundLastRemoval(long version) {
         return markers.version() < version ? version : Math.min(version, markers.lastRemovalVersion());
+    }
+
+    /**
+     * Returns false only if no removal is in (afterVersion, version]. A write's version must have all of its items, so a
+     * write stores those of afterVersion again if this is true.
+     */
+    public boolean mayHaveRemoval(long afterVersion, long version) {
+        return boundLastRemoval(version) > afterVersion;
+    }
+
+    /** Passes {@link #mayHaveRemoval} once the stream can rule a removal out, unless request has ended. */
+    public void testForRemoval(Request<?> request, long afterVersion, long version, BooleanConsumer onResult) {
+        runWhenPublished(
+                request,
+                afterVersion < version ? version : 0,
+                () -> onResult.accept(mayHaveRemoval(afterVersion, version)));
+    }
+
+    /** Runs task once the root's stream has brought version, unless request has ended. */
+    public void runWhenPublished(Request<?> request, long version, Runnable task) {
+        if (request.isDone()) {
+            return;
+        }
+        if (version <= getLastVersion()) {
+            task.run();
+            return;
+        }
+        if (Integer.bitCount(waiters.size()) == 1) {
+            waiters.removeIf(waiter -> waiter.request().isDone());
+        }
+        waiters.add(new Waiter(request, version, task));
+    }
+
+    /** Called once all parts of the gateway have handled a version update. */
+    public void runWaiters() {
+        if (!waiters.isEmpty()) {
+            List<Waiter> previousWaiters = waiters;
+            waiters = new ArrayList<>();
+            previousWaiters.forEach(waiter -> runWhenPublished(waiter.request(), waiter.version(), waiter.task()));
+        }
     }
 
     public void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {

@@ -32,7 +32,7 @@ public final class ComponentReads {
                 services.bulkReads(),
                 keys,
                 index -> keys.get(index).length,
-                (slice, isLast, earlier, onResult) -> {
+                (slice, _, isLast, earlier, onResult) -> {
                     ReadMode firstMode = mode instanceof ReadMode.Stale && !isLast ? ReadMode.FRESH : mode;
                     return createRead(
                             services,

@@ -35,6 +35,9 @@ public final class WriteFence {
 
     /** Runs onAdmitted, possibly before this returns, or fails request. */
     public static void runIfAdmitted(Services services, Request<?> request, Runnable onAdmitted) {
+        if (request.isDone()) {
+            return; // Another part has been refused, and the client may have been told that nothing is stored.
+        }
         ClusterView view = services.context().view();
         if (isOpen(services, request)) {
             onAdmitted.run();

@@ -5,13 +5,10 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions.Confirmation;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.message.StreamMessage;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +29,11 @@ final class EdgeVersions {
 
     private record Shipped(Confirmation confirmation, long shippedNanos) {}
 
-    private record Waiter(Request<?> request, long version, Runnable task) {}
-
     private final ServerContext context;
     private final Services gateway;
     // Both oldest first.
     private final ArrayDeque<Confirmation> unshipped = new ArrayDeque<>();
     private final ArrayDeque<Shipped> shipped = new ArrayDeque<>();
-    private List<Waiter> waiters = new ArrayList<>();
     private @Nullable Confirmation lastConfirmation;
     private long shippedVersion;
     /** The newest removal in any update, which may follow the version of a search. */
@@ -58,11 +52,6 @@ final class EdgeVersions {
         lastRemovalVersion =
                 Math.max(lastRemovalVersion, update.shipping().markers().lastRemovalVersion());
         updateConfirmations();
-        if (!waiters.isEmpty()) {
-            List<Waiter> previousWaiters = waiters;
-            waiters = new ArrayList<>();
-            previousWaiters.forEach(waiter -> runWhenPublished(waiter.request(), waiter.version(), waiter.task()));
-        }
     }
 
     long getLastRemovalVersion() {
@@ -101,21 +90,6 @@ final class EdgeVersions {
         return mode instanceof ReadMode.Stale(long maxLagMillis) && lagMillis <= maxLagMillis
                 ? new ReadStamp(confirmation.version(), lagMillis)
                 : null;
-    }
-
-    /** Runs task once the root's stream has brought version, unless request has ended. */
-    void runWhenPublished(Request<?> request, long version, Runnable task) {
-        if (request.isDone()) {
-            return;
-        }
-        if (version <= gateway.recentChanges().getLastVersion()) {
-            task.run();
-            return;
-        }
-        if (Integer.bitCount(waiters.size()) == 1) {
-            waiters.removeIf(waiter -> waiter.request().isDone());
-        }
-        waiters.add(new Waiter(request, version, task));
     }
 
     /** Returns true only if laterVersion has every edge of version. */

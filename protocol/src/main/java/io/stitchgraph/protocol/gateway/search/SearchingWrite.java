@@ -257,7 +257,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
             return;
         }
         KeySearch search = requireNonNull(state.search);
-        services.edgeVersions().runWhenPublished(search, getVersion(), () -> {
+        services.gateway().recentChanges().runWhenPublished(search, getVersion(), () -> {
             if (services.edgeVersions().keepsEdges(confirmation.version(), getVersion()) && !hasSkippedLookup()) {
                 search.search.setBanVersion(getVersion());
             } else {

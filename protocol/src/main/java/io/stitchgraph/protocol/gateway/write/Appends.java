@@ -73,6 +73,11 @@ final class Appends {
             }
         }
 
+        @Override
+        public void handleResend() {
+            owners.forEach(write -> write.getRequest().markPossiblyStored());
+        }
+
         /** A write must not fail for a shard that it does not need. If both copies commit, the second adds nothing. */
         @Override
         public void handleFailure(ErrorCode code, String message) {
@@ -81,6 +86,7 @@ final class Appends {
                 if (code != ErrorCode.UNAVAILABLE || shardId == write.getDefaultShardId()) {
                     write.getRequest().fail(code, message);
                 } else if (!write.getRequest().isDone()) {
+                    write.getRequest().markPossiblyStored();
                     addPart(write.getDefaultShardId(), write, indexes.getInt(item));
                 }
             }

@@ -186,6 +186,7 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
 
     @Override
     public void handleStored(long storedVersion) {
+        markPossiblyStored();
         version = Math.max(version, storedVersion);
         firstVersion = Math.min(firstVersion, storedVersion);
         finishPart();
@@ -238,7 +239,7 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
             return;
         }
         NodeReader reader = startCheck();
-        if (expiredEdges == null && services.recentChanges().boundLastRemoval(lookupVersion) > firstVersion) {
+        if (expiredEdges == null && services.recentChanges().mayHaveRemoval(firstVersion, lookupVersion)) {
             // The write's version must have the parts of the earlier rounds too.
             firstVersion = Long.MAX_VALUE;
             resolveEdges(edges);

@@ -30,6 +30,9 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
     private int pendingPartCount;
     private long version;
 
+    /** The lowest version at which this attempt has found or created one of the nodes. */
+    private long firstVersion;
+
     NodeWrite(Services services, List<byte[]> keys, Callback<Long> callback) {
         super(callback);
         this.services = services;
@@ -44,6 +47,7 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
 
     @Override
     public void start() {
+        firstVersion = Long.MAX_VALUE;
         services.readVersions().confirmVersion(this);
     }
 
@@ -79,7 +83,13 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
         version = Math.max(version, partVersion);
         services.context().view().observeVersion(version);
         if (--pendingPartCount == 0) {
-            complete(version);
+            services.recentChanges().testForRemoval(this, firstVersion, version, mayHaveRemoval -> {
+                if (mayHaveRemoval) {
+                    start();
+                } else {
+                    complete(version);
+                }
+            });
         }
     }
 
@@ -119,6 +129,8 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
                 var node = new Endpoint(shardKeys.get(index), Labels.NONE, null);
                 GraphChanges.writePair(changes, node, node);
                 resolvedVersion = Math.min(resolvedVersion, readVersion);
+            } else {
+                firstVersion = Math.min(firstVersion, readVersion);
             }
             if (++resolvedCount == shardKeys.size()) {
                 WriteFence.runIfAdmitted(services, NodeWrite.this, () -> appendChanges(readVersion));
@@ -129,6 +141,7 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
             if (changes.getLength() == 0) {
                 finishPart(readVersion);
             } else {
+                markPossiblyStored();
                 var batch = new WriteBatch(resolvedVersion, Bytes.wrap(changes), Bytes.EMPTY, null);
                 services.dispatcher()
                         .startCall(
@@ -145,6 +158,7 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
 
         private void handleAssignment(CallResponse response) {
             if (response.status() == CallResponse.Status.OK) {
+                firstVersion = Math.min(firstVersion, response.value());
                 finishPart(response.value());
             } else {
                 services.blocks().requireVersion(response.value());

@@ -13,17 +13,15 @@ import io.stitchgraph.protocol.gateway.ban.BanWrite;
 import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.call.CheckActivity;
 import io.stitchgraph.protocol.gateway.call.Request;
-import io.stitchgraph.protocol.gateway.call.SlicedRequest;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.message.ResourceExhaustion;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Admits the writes of one gateway. Checks have a limit of their own, so that no other write can displace them. Checks
@@ -84,29 +82,18 @@ public final class Writes {
                     byteCount,
                     timeoutMillis);
         } else {
-            // The version of the last slice includes the others, which were acknowledged before it began.
-            List<Integer> skippedEdges = new ArrayList<>();
-            int[] startedCount = {0};
-            var write = new SlicedRequest<Edge, Components>(
-                    context,
-                    services.bulkWrites(),
+            var write = new SlicedWrite<Edge, Components>(
+                    services,
                     edges,
                     edges::countBytes,
-                    (slice, isLast, _, onResult) -> {
-                        int firstIndex = startedCount[0];
-                        startedCount[0] += slice.size();
-                        Consumer<Components> onStored = result -> {
-                            result.skippedEdges().forEach(index -> skippedEdges.add(firstIndex + index));
-                            onResult.handleSuccess(new Components(result.nodes(), result.stamp(), skippedEdges));
-                        };
-                        return new EdgeWrite(
-                                services,
-                                appends,
-                                slice,
-                                isLast ? checkKeys : List.of(),
-                                Callback.create(onStored, onResult::handleFailure));
-                    },
-                    (_, later) -> later,
+                    (slice, firstIndex, isLast, _, onResult) -> new EdgeWrite(
+                            services,
+                            appends,
+                            slice,
+                            isLast ? checkKeys : List.of(),
+                            onResult.mapResult(result -> shiftSkippedEdges(result, firstIndex))),
+                    Writes::mergeResults,
+                    result -> result.stamp().version(),
                     callback);
             startWrite(batches, write, itemCount, byteCount, timeoutMillis);
         }
@@ -128,13 +115,13 @@ public final class Writes {
                 onResult);
         Request<BanResult> write = keys.size() <= GraphService.MAX_UNSLICED_ITEMS
                 ? createWrite.apply(keys, callback)
-                : new SlicedRequest<byte[], BanResult>(
-                        context,
-                        services.bulkWrites(),
+                : new SlicedWrite<byte[], BanResult>(
+                        services,
                         keys,
                         index -> keys.get(index).length,
-                        (slice, _, _, onResult) -> createWrite.apply(slice, onResult),
+                        (slice, _, _, _, onResult) -> createWrite.apply(slice, onResult),
                         BanResult::mergeWith,
+                        /* versionGetter= */ null,
                         callback);
         startWrite(batches, write, keys.size(), Admission.countKeyBytes(keys), timeoutMillis);
     }
@@ -143,20 +130,35 @@ public final class Writes {
         if (refuseForExhaustion(false, keys.size(), callback)) {
             return;
         }
-        var write = new SlicedRequest<byte[], Long>(
-                context,
-                services.bulkWrites(),
+        var write = new SlicedWrite<byte[], Long>(
+                services,
                 keys,
                 index -> keys.get(index).length,
-                (slice, _, _, onResult) -> new NodeWrite(services, slice, onResult),
+                (slice, _, _, _, onResult) -> new NodeWrite(services, slice, onResult),
                 Math::max,
+                Long::longValue,
                 callback);
         startWrite(batches, write, keys.size(), Admission.countKeyBytes(keys), timeoutMillis);
     }
 
+    private static Components shiftSkippedEdges(Components result, int offset) {
+        return new Components(
+                result.nodes(),
+                result.stamp(),
+                result.skippedEdges().stream().map(index -> offset + index).toList());
+    }
+
+    private static Components mergeResults(Components earlier, Components later) {
+        return new Components(
+                later.nodes(),
+                later.stamp(),
+                Stream.concat(earlier.skippedEdges().stream(), later.skippedEdges().stream())
+                        .toList());
+    }
+
     private void startWrite(Admission admission, Request<?> write, int itemCount, long byteCount, long timeoutMillis) {
         long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes() / context.gatewayCount();
-        boolean isYielding = write instanceof SlicedRequest && services.checks().isActive();
+        boolean isYielding = write instanceof SlicedWrite && services.checks().isActive();
         if (isYielding) {
             byteLimit = Math.min(byteLimit, MAX_YIELDING_KEY_BYTES);
         }
