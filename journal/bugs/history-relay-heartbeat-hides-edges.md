@@ -23,4 +23,4 @@ heartbeat dates it. Ignoring all heartbeats of such a relay would stop the reads
 **Cost.** None for a write. A relay allocates a small map for each update and heartbeat.
 
 **Test.** `RootLinkTest.sendsReturningMemberTheCutThatBelongsToTheShippingStatus` and `derivesNoCoverageFromAnOlderOrUnknownCut`. The seeds with relays now have both faults (`RelayFaults`).
-Pauses alone found nothing in 139 such seeds: a log that lags from the start of the pause keeps the barrier on an earlier, right cut. The log must reach the old cut, and lag only after it.
+On the unfixed code 3 of 201 such seeds fail, among them 311, 356 and 903. A first form of the faults, in which the logs lagged from the start of the pause, found nothing in 139: the barrier then stays on an earlier, right cut. The log must reach the old cut, and lag only after it.

@@ -27,6 +27,8 @@ final class RelayFaults {
     /** In this time a member applies the entries that the last update of its relay has named. */
     private static final Duration LOGGING_TIME = Duration.ofMillis(50);
 
+    private static final int READ_COUNT = 12;
+
     private final GraphCluster cluster;
     private final FaultInjector injector;
     private final ProcessFaults processFaults;
@@ -50,7 +52,7 @@ final class RelayFaults {
 
     /** Repeats until the injector has stopped. */
     void scheduleNextFault() {
-        scheduleStep(drawMillis(random, 200, 4_000), this::injectFault);
+        scheduleStep(drawMillis(random, 200, 3_000), this::injectFault);
     }
 
     private void injectFault() {
@@ -68,12 +70,12 @@ final class RelayFaults {
         }
         var group = drawElement(random, List.copyOf(membersByRelay.entrySet()));
         List<Integer> memberIds = group.getValue();
-        Duration interval = LAPSE.plus(drawMillis(random, 200, 1_000));
+        Duration interval = LAPSE.plus(drawMillis(random, 300, 1_000));
         if (memberIds.size() == 1 || random.nextBoolean()) {
             LOGGER.info("pausing all members {} of relayId={}", memberIds, group.getKey());
             injector.countFault("RELAY_WITHOUT_MEMBERS");
             pauseServers(memberIds, interval, this::scheduleNextFault);
-            scheduleStep(LAPSE, () -> delayLogs(memberIds));
+            scheduleStep(interval.minus(drawMillis(random, 200, 500)), () -> delayLogs(memberIds));
             return;
         }
         // The first member is the fallback relay of the others.
@@ -113,15 +115,19 @@ final class RelayFaults {
                 .flatMap(shardId -> cluster.findLeaderId(shardId).stream())
                 .filter(leaderId -> !memberIds.contains(leaderId))
                 .toList();
-        Duration delay = drawMillis(random, 800, 1_600);
+        Duration delay = drawMillis(random, 600, 1_400);
         setLinkDelays(leaderIds, memberIds, delay);
         cluster.getScheduler().schedule(delay.toNanos(), () -> setLinkDelays(leaderIds, memberIds, Duration.ZERO));
-        scheduleStep(drawMillis(random, 50, 250), () -> {
-            var mode = new ReadMode.Pinned(client.getObservedVersion());
-            for (int memberId : memberIds) {
-                var _ = new ChunkedExport(client, memberId, null, mode);
-            }
-        });
+        scheduleStep(drawMillis(random, 50, 250), () -> readEdges(memberIds, client.getObservedVersion(), READ_COUNT));
+    }
+
+    /** A member answers only once its labels have caught up, so the reads are repeated. */
+    private void readEdges(List<Integer> memberIds, long version, int remainingCount) {
+        int shardId = random.nextInt(cluster.getSettings().shardCount());
+        var _ = new ChunkedExport(client, drawElement(random, memberIds), shardId, new ReadMode.Pinned(version));
+        if (remainingCount > 1) {
+            scheduleStep(drawMillis(random, 50, 200), () -> readEdges(memberIds, version, remainingCount - 1));
+        }
     }
 
     private void setLinkDelays(List<Integer> senderIds, List<Integer> receiverIds, Duration delay) {
