@@ -166,6 +166,13 @@ groups:
         annotations:
           summary: "A restore has refused all checks for 30 minutes; restore in /v1/status says what is missing."
 
+      - alert: StitchgraphPurgeDelayed
+        expr: max by (job) (stitchgraph_purge_delay_millis) > 86400000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Downtime or a step of the clocks has delayed historyDays or edgeLifetimeDays by over a day; check the clocks."
+
       - alert: StitchgraphStandbyLagging
         expr: min by (job) (stitchgraph_replication_lag_millis) > 30000
         for: 2m

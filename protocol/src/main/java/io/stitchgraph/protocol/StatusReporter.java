@@ -48,6 +48,7 @@ record StatusReporter(
             localReplicas.add(describeReplica(Placement.ROOT, root.getReplica(), root.getVersion(), null, counters));
             gauges.put("root_window_bytes", root.getWindowBytes());
             gauges.put("root_backlog_bytes", root.getBacklogBytes());
+            gauges.put("purge_delay_millis", root.computePurgeDelayMillis());
         }
 
         monitor.addGauges(gauges);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.Setting;
@@ -15,6 +16,7 @@ import io.stitchgraph.simulation.Remover.Selection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -104,6 +106,33 @@ class ExpiryTest {
     }
 
     @Test
+    void repeatsACancelledExpiryOnAnIdleCluster() {
+        removals.writeEdges(createStar("hub", 10));
+        removals.dropCalls(request -> request instanceof StageRequest.Reserve);
+        changeSetting(Setting.EDGE_LIFETIME_DAYS, 10);
+        script.runFor(Duration.ofSeconds(20));
+        for (int count = 0; count < 5; count++) {
+            for (OperationStatus status : listOperations()) {
+                removals.<Optional<OperationStatus>>callOperations((service, callback) -> service.cancelOperation(
+                                status.record().formatPublicId(), "cancelled", DEFAULT_TIMEOUT_MILLIS, callback))
+                        .getResult();
+            }
+            script.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(script.readNode(0, "hub").size()).isEqualTo(11);
+
+        removals.stopDropping();
+        script.runFor(Duration.ofSeconds(20));
+
+        assertThat(script.readNode(0, "hub").size()).isZero();
+        assertThat(listOperations())
+                .filteredOn(status -> status.record().state() == OperationRecord.State.DONE)
+                .extracting(status -> status.record().definition().tag())
+                .as("the periods that have expired")
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void expiresNothingByOneClockThatIsFarAhead() {
         changeSetting(Setting.EDGE_LIFETIME_DAYS, Duration.ofDays(30).toSeconds());
         removals.writeEdges(createStar("hub", 10));
@@ -112,6 +141,10 @@ class ExpiryTest {
         assertThat(script.readNode(0, "hub").size()).isEqualTo(11);
 
         script.cluster.getServerIds().forEach(id -> script.getServer(id).setWallClockError(Duration.ofDays(34)));
+        script.runFor(Duration.ofSeconds(20));
+        assertThat(script.readNode(0, "hub").size()).isEqualTo(11);
+
+        changeSetting(Setting.EDGE_LIFETIME_DAYS, 30);
         script.runFor(Duration.ofSeconds(20));
         assertThat(script.readNode(0, "hub").size()).isZero();
     }
@@ -167,6 +200,12 @@ class ExpiryTest {
         assertThat(remover.getRecord().attempt().number()).isOne();
         assertThat(result.counts()).containsEntry("removedEdgeCount", edges.size() / 2L);
         removals.runAudit(result.version());
+    }
+
+    private List<OperationStatus> listOperations() {
+        return removals.<List<OperationStatus>>callOperations(
+                        (service, callback) -> service.listOperations(DEFAULT_TIMEOUT_MILLIS, callback))
+                .getResult();
     }
 
     private long countExpiredEdges(long lastSeenNanos) {

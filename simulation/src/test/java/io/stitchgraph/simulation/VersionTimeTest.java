@@ -5,7 +5,6 @@ import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ErrorCode;
-import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.VersionTime;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.testkit.SimulatedServer;
@@ -67,7 +66,7 @@ class VersionTimeTest {
         cluster.getServerIds().forEach(cluster::startServer);
         cluster.waitUntilReady();
 
-        assertThat(readTime(failover.client, version)).isBetween(endMillis - 1000, endMillis);
+        assertThat(ScriptedClocks.readTime(failover.client, 0, version)).isBetween(endMillis - 1000, endMillis);
     }
 
     @Test
@@ -142,7 +141,7 @@ class VersionTimeTest {
         cluster.getServer(wrongId).setWallClockError(Duration.ZERO);
         cluster.getScheduler().runFor(Duration.ofSeconds(5));
 
-        assertThat(readTime(client, 0))
+        assertThat(ScriptedClocks.readTime(client, 0, 0))
                 .isBetween(
                         SimulatedServer.toEpochMillis(0),
                         SimulatedServer.toEpochMillis(cluster.getScheduler().getNanoTime()));
@@ -182,7 +181,7 @@ class VersionTimeTest {
                 .isEqualTo(script.firstVersion);
     }
 
-    private static boolean hasClockReading(byte[] frame) {
+    static boolean hasClockReading(byte[] frame) {
         return ScriptedRemovals.containsMessage(
                 frame,
                 message -> message instanceof MonitorMessage.Reports || message instanceof MonitorMessage.ClockReading);
@@ -221,17 +220,7 @@ class VersionTimeTest {
     }
 
     private long readTime(long version) {
-        return readTime(script.client, version);
-    }
-
-    private static long readTime(RecordingClient client, long version) {
-        return client.retryCall(() -> client.<VersionTime>sendCall(
-                        "readTime",
-                        0,
-                        DEFAULT_TIMEOUT_MILLIS,
-                        (service, callback) ->
-                                service.readTime(new ReadMode.Pinned(version), DEFAULT_TIMEOUT_MILLIS, callback)))
-                .epochMillis();
+        return ScriptedClocks.readTime(script.client, 0, version);
     }
 
     private Call<VersionTime> sendTime(long epochMillis) {

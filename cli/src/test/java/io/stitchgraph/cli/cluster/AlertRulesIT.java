@@ -52,6 +52,7 @@ class AlertRulesIT {
             createCase("WritesRefused", "stitchgraph_writes_refused{", "0x60 1x60"),
             createCase("AccessSettingsDiffer", "stitchgraph_access_settings_differ{", "0x60 1x60"),
             createCase("RestoreIncomplete", "stitchgraph_restore_in_progress{", "0x60 1x60"),
+            createCase("PurgeDelayed", "stitchgraph_purge_delay_millis{", "3600000x60 90000000x60"),
             createCase("StandbyLagging", "stitchgraph_replication_lag_millis{", "800x60 45000x60"),
             createCase("FileDamaged", "stitchgraph_damaged_files_total{", "0x60 1x60"),
             createCase("FileUnrepaired", "stitchgraph_unrepaired_files{", "0x60 1x60"),

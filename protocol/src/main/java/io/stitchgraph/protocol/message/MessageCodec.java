@@ -96,6 +96,7 @@ public final class MessageCodec {
             new Type<>(216, RetentionMessage.Answer.class, RetentionMessage.Answer::decode),
             new Type<>(217, StageRequest.StartRetention.class, StageRequest.StartRetention::decode),
             new Type<>(218, StageRequest.CommitRetention.class, StageRequest.CommitRetention::decode),
+            new Type<>(183, RootCommand.SetClockOffsets.class, RootCommand.SetClockOffsets::decode),
             new Type<>(202, RootCommand.RecordTimes.class, RootCommand.RecordTimes::decode),
             new Type<>(205, RootCommand.StartPeriod.class, _ -> new RootCommand.StartPeriod()),
             new Type<>(206, TimeRequest.FindPeriod.class, TimeRequest.FindPeriod::decode),

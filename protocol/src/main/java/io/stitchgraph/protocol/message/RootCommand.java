@@ -4,6 +4,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.ImportStep;
 import io.stitchgraph.protocol.api.VersionTime;
+import io.stitchgraph.protocol.metadata.ClockOffsets;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.operation.OperationChange;
@@ -20,7 +21,7 @@ public sealed interface RootCommand extends Message {
         return true;
     }
 
-    /** Returns true if its entry must have no other command but its gap and {@link RecordTimes}. A recovery assumes that an entry makes one version at most. */
+    /** Returns true if its entry must have no other command but its gap and its times. A recovery assumes that an entry makes one version at most. */
     default boolean needsOwnEntry() {
         return this instanceof ChangeStage
                 || this instanceof StartPeriod
@@ -190,7 +191,7 @@ public sealed interface RootCommand extends Message {
     /**
      * Dates its entry and earlier ones. It makes no version.
      *
-     * @param appendMillis the cluster's clock when the entry was appended
+     * @param appendMillis the served time when the entry was appended
      * @param commitTimes ascending; an earlier entry may have had some of them
      */
     record RecordTimes(long appendMillis, List<VersionTime> commitTimes) implements RootCommand {
@@ -201,6 +202,18 @@ public sealed interface RootCommand extends Message {
         @Override
         public void encode(ByteWriter writer) {
             writer.writeVarint(appendMillis).writeList(commitTimes, VersionTime::encode);
+        }
+    }
+
+    /** Replaces the offsets of the served time, from cluster version 7. It precedes the {@link RecordTimes} of its entry, and makes no version. */
+    record SetClockOffsets(ClockOffsets offsets) implements RootCommand {
+        static SetClockOffsets decode(ByteReader reader) {
+            return new SetClockOffsets(ClockOffsets.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            offsets.encode(writer);
         }
     }
 

@@ -133,6 +133,11 @@ public final class RootReplica implements StateMachine {
         return state == null ? 0 : state.getWindowBytes();
     }
 
+    public long computePurgeDelayMillis() {
+        RootLeader currentLeader = getLeader();
+        return currentLeader == null ? 0 : currentLeader.computePurgeDelayMillis();
+    }
+
     public long getBacklogBytes() {
         return state == null
                 ? 0

@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.VersionTime;
+import io.stitchgraph.protocol.metadata.ClockOffsets;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.RecoveryEpochs;
 import io.stitchgraph.protocol.metadata.VersionGap;
@@ -150,6 +151,7 @@ class MessageCodecTest {
             new ReleaseMessage.Query(1),
             new ReleaseMessage.Grant(1, new LogPosition(4, 5)),
             new RootCommand.StartIdEpochs(7),
+            new RootCommand.SetClockOffsets(ClockOffsets.NONE.withOffset(5, 70).withCorrection(3, -4, 9)),
             new RootCommand.RecordTimes(9, List.of(new VersionTime(7, 8))),
             new TimeRequest.FindVersion(1, -2),
             new TimeRequest.FindTimes(List.of(3L, 4L)),

@@ -32,7 +32,7 @@ final class ExpiryScheduler {
     /** The number of periods once every queued command has been applied. */
     private int queuedPeriodCount;
 
-    /** The last period whose routine removal is known to have been accepted. */
+    /** The last period whose routine removal is known to be done. */
     private long expiredPeriodVersion;
 
     ExpiryScheduler(
@@ -50,10 +50,7 @@ final class ExpiryScheduler {
             return;
         }
         OptionalLong lifetimeMillis = state.getSettings().findMillis(Setting.EDGE_LIFETIME_DAYS);
-        long periodMillis = state.getSettings()
-                .findMillis(Setting.EXPIRY_PERIOD_DAYS)
-                .orElse(Math.min(
-                        MAX_DEFAULT_PERIOD_MILLIS, lifetimeMillis.orElse(Long.MAX_VALUE) / PERIODS_PER_LIFETIME));
+        long periodMillis = getPeriodMillis();
         long periodVersion = state.getPeriodVersions().isEmpty()
                 ? 0
                 : state.getPeriodVersions().getLast();
@@ -65,13 +62,43 @@ final class ExpiryScheduler {
             commandQueue.accept(new RootCommand.StartPeriod());
         }
         if (mayRemove) {
-            lifetimeMillis.ifPresent(millis -> expirePeriods(times.findPeriod(nowMillis.getAsLong() - millis)));
+            lifetimeMillis.ifPresent(
+                    millis -> expirePeriods(times.findDuePeriod(millis), nowMillis.getAsLong() / periodMillis));
         }
     }
 
-    /** The name makes each period's removal happen once, whoever leads. If it fails, the next one takes its edges. */
-    private void expirePeriods(long periodVersion) {
-        if (periodVersion <= expiredPeriodVersion) {
+    /** Returns by how long the time that the cluster has not served delays an expiry beyond the period that any edge may stay. */
+    long computeDelayMillis() {
+        OptionalLong lifetimeMillis = state.getSettings().findMillis(Setting.EDGE_LIFETIME_DAYS);
+        return lifetimeMillis.isEmpty() || state.getImports().isReadOnly()
+                ? 0
+                : times.computeDelayMillis(
+                        lifetimeMillis.getAsLong() + getPeriodMillis(),
+                        state.getImports().fenceVersion());
+    }
+
+    private long getPeriodMillis() {
+        long lifetimeMillis =
+                state.getSettings().findMillis(Setting.EDGE_LIFETIME_DAYS).orElse(Long.MAX_VALUE);
+        return state.getSettings()
+                .findMillis(Setting.EXPIRY_PERIOD_DAYS)
+                .orElse(Math.min(MAX_DEFAULT_PERIOD_MILLIS, lifetimeMillis / PERIODS_PER_LIFETIME));
+    }
+
+    /**
+     * The name makes each period's removal happen once, whoever leads. If it fails, it is repeated once periodNumber, the
+     * cluster's time divided by the length of a period, has changed.
+     */
+    private void expirePeriods(long periodVersion, long periodNumber) {
+        if (periodVersion <= expiredPeriodVersion || state.getRemovals().hasUnfinishedExpiry()) {
+            return;
+        }
+        String namePrefix = "edgeLifetimeDays " + periodVersion + " ";
+        // Release 0.6.0 has no periodNumber in the name.
+        if (state.getRemovals().ended().stream()
+                .anyMatch(record -> record.state() == OperationRecord.State.DONE
+                        && (record.definition().name() + " ").startsWith(namePrefix))) {
+            expiredPeriodVersion = periodVersion;
             return;
         }
         byte[] removal = new RemovalDefinition(
@@ -82,12 +109,13 @@ final class ExpiryScheduler {
                 .encodeBytes();
         var start = new OperationChange.StartRemoval(
                 new OperationRecord.Definition(
-                        OperationKind.REMOVAL, "edgeLifetimeDays " + periodVersion, Long.hashCode(periodVersion), 0, 0),
+                        OperationKind.REMOVAL,
+                        namePrefix + "in period " + periodNumber,
+                        Long.hashCode(periodVersion),
+                        0,
+                        0),
                 removal);
-        if (state.getOperations().findByName(start.definition()) != null
-                || state.getRemovals().findEnded(start) != null) {
-            expiredPeriodVersion = periodVersion;
-        } else if (!state.getRemovals().hasUnfinishedExpiry()) {
+        if (state.getRemovals().findEnded(start) == null) {
             operations.logOwnChange(start);
         }
     }

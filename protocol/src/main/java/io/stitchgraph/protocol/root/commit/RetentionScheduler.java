@@ -41,15 +41,13 @@ final class RetentionScheduler {
         }
         RetentionState last = state.getRemovals().retention();
         long intervalMillis = Math.min(MAX_INTERVAL_MILLIS, historyMillis.getAsLong() / INTERVALS_PER_HISTORY);
-        if (last.startVersion() > 0 && nowMillis.getAsLong() - times.findTime(last.startVersion()) < intervalMillis) {
-            return;
-        }
-        VersionTime oldest = times.findVersion(nowMillis.getAsLong() - historyMillis.getAsLong());
-        // The versions in which retentions have started are no reason for another.
-        long keptVersion =
-                last.oldestVersion() >= last.lastChangeVersion() ? last.startVersion() : last.oldestVersion();
+        // The last retention may have been an operator's, which has left versions that are now overdue.
+        boolean isIntervalOver = last.startVersion() == 0
+                || nowMillis.getAsLong() - times.findTime(last.startVersion()) >= intervalMillis;
+        VersionTime oldest = times.findDueVersion(historyMillis.getAsLong());
         if (oldest != null
-                && oldest.version() > Math.max(keptVersion, state.getMetadata().getOldestVersion())) {
+                && oldest.version() > getKeptVersion()
+                && (isIntervalOver || hasDueVersion(historyMillis.getAsLong() + intervalMillis))) {
             long version = oldest.version();
             // A start with the name of a cancelled retention would count as its repeat.
             String name = "historyDays %d at revision %d"
@@ -58,5 +56,24 @@ final class RetentionScheduler {
                     new OperationRecord.Definition(OperationKind.RETENTION, name, Long.hashCode(version), version, 0),
                     null));
         }
+    }
+
+    /** Returns by how long the time that the cluster has not served delays a retention. */
+    long computeDelayMillis() {
+        OptionalLong historyMillis = state.getSettings().findMillis(Setting.HISTORY_DAYS);
+        return historyMillis.isEmpty() ? 0 : times.computeDelayMillis(historyMillis.getAsLong(), getKeptVersion());
+    }
+
+    private boolean hasDueVersion(long durationMillis) {
+        VersionTime due = times.findDueVersion(durationMillis);
+        return due != null && due.version() > getKeptVersion();
+    }
+
+    /** Returns the last version up to which a retention would delete nothing. The starts of retentions are no reason for another. */
+    private long getKeptVersion() {
+        RetentionState last = state.getRemovals().retention();
+        return Math.max(
+                last.oldestVersion() >= last.lastChangeVersion() ? last.startVersion() : last.oldestVersion(),
+                state.getMetadata().getOldestVersion());
     }
 }

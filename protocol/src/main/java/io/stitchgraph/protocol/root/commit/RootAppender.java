@@ -38,6 +38,7 @@ final class RootAppender {
 
     private long queuedBytes;
     private long lastAppendNanos;
+    private boolean needsEntry;
 
     RootAppender(ServerContext context, Replica replica, VersionTimes times) {
         this.times = times;
@@ -63,6 +64,12 @@ final class RootAppender {
         appendTask.runSoon();
     }
 
+    /** Appends an entry soon, even if it has only the times. */
+    void requestEntry() {
+        needsEntry = true;
+        appendTask.runSoon();
+    }
+
     boolean isIdle() {
         return queue.isEmpty() && pipeline.getEntryCount() == 0;
     }
@@ -85,7 +92,7 @@ final class RootAppender {
                 ? pipeline.getEntryCount() < RootState.MAX_ENTRIES_IN_FLIGHT
                 : pipeline.hasCapacity();
         // The queue is only valid in this term, and the notice of a newer term may still be on its way.
-        if (!hasCapacity || queue.isEmpty() || replica.getTerm() != term) {
+        if (!hasCapacity || (queue.isEmpty() && !needsEntry) || replica.getTerm() != term) {
             return;
         }
         // Each version sends every server a frame.
@@ -116,15 +123,13 @@ final class RootAppender {
                 break;
             }
         }
-        RootCommand.RecordTimes timesCommand = times.createCommand();
-        if (timesCommand != null) {
-            MessageCodec.encode(timesCommand, entryBuffer);
-        }
+        times.createCommands().forEach(command -> MessageCodec.encode(command, entryBuffer));
         if (replica.appendEntry(entryBuffer.toByteArray()) == Replica.NOT_APPENDED) {
             appendTask.runWithin(APPEND_RETRY_NANOS);
             return;
         }
         pipeline.recordAppend();
+        needsEntry = false;
         lastAppendNanos = context.getNanoTime();
         for (int index = 0; index < commandCount; index++) {
             queuedBytes -= estimateByteCount(queue.removeFirst());

@@ -29,7 +29,6 @@ import io.stitchgraph.protocol.root.state.RootState;
 import io.stitchgraph.protocol.root.state.ShardBacklog;
 import io.stitchgraph.replication.Replica;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The root's leader for one term. It passes the reports that continue each shard's cut to the {@link RootAppender}. After
@@ -130,6 +129,11 @@ public final class RootLeader {
 
     public VersionTimes getTimes() {
         return times;
+    }
+
+    /** Returns by how long the time that the cluster has not served delays the most overdue expiry or retention. */
+    public long computePurgeDelayMillis() {
+        return Math.max(expiries.computeDelayMillis(), retentionScheduler.computeDelayMillis());
     }
 
     public PlacementChanger getPlacementChanger() {
@@ -281,7 +285,7 @@ public final class RootLeader {
         placements.notifyMoveTargets();
         stages.dropDeadStage();
         if (appender.isIdle() && times.needsEntry()) {
-            Optional.ofNullable(times.createCommand()).ifPresent(this::enqueueCommand);
+            appender.requestEntry();
         }
         retentions.superviseRetentions();
         operations.superviseOperations();

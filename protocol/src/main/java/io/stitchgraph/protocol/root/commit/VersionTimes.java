@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.root.commit;
 
-import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import static io.stitchgraph.protocol.root.state.TimeSamples.RESOLUTION_MILLIS;
 
 import io.stitchgraph.platform.ByteWriter;
@@ -13,12 +12,16 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.TimeRequest;
 import io.stitchgraph.protocol.metadata.VersionGap;
+import io.stitchgraph.protocol.operation.Setting;
 import io.stitchgraph.protocol.root.state.RootState;
 import io.stitchgraph.protocol.root.state.TimeSamples;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,48 +36,54 @@ public final class VersionTimes {
     /** A caller's clock may be slightly ahead, so a time this close waits instead of being refused. */
     private static final long MAX_WAIT_MILLIS = 250;
 
-    /** Beyond this count, every second commit is dropped from unconverted, and gets the time of the next one. */
-    private static final int MAX_UNCONVERTED_COUNT = 4096;
+    /** An idle leader logs the served time this often, so a change of the leader loses no more of it. */
+    static final long MAX_IDLE_MILLIS = 60_000;
 
-    /** A commit by this server's wall clock and by its monotonic clock. */
-    private record Commit(long version, long ownMillis, long nanos) {}
+    /** With a short lifetime or history, it does so this many times in that duration. */
+    private static final int IDLE_ENTRIES_PER_DURATION = 20;
 
-    private final ServerContext context;
+    /** Beyond this count, every second commit is dropped from unlogged, and gets the time of the next one. */
+    private static final int MAX_UNLOGGED_COUNT = 4096;
+
     private final RootState state;
-    private final ClusterClock clock;
+    private final ClusterClock clusterClock;
+    private final ServedClock clock;
 
-    /** Commit times that the state lacks, by the cluster's clock. */
-    private final List<VersionTime> unlogged;
-
-    /** Later commits, while the cluster's clock is unknown. */
-    private List<Commit> unconverted = new ArrayList<>();
+    /** The served times of commits that the state lacks. */
+    private List<VersionTime> unlogged;
 
     VersionTimes(ServerContext context, RootState state) {
-        this.context = context;
         this.state = state;
-        clock = new ClusterClock(context);
         unlogged = new ArrayList<>(state.getTimes().listAppendTimes());
-        if (state.getVersion()
-                > (unlogged.isEmpty()
-                        ? state.getTimes().getLastVersion()
-                        : unlogged.getLast().version())) {
+        clusterClock = new ClusterClock(context);
+        clock = new ServedClock(context, state, clusterClock, this::rebaseUnlogged);
+        if (getLastLoggedVersion() < state.getVersion()) {
             recordCommit();
         }
     }
 
     /** Returns the cluster's time, which is not before that of any version. It is absent until enough servers have reported their clocks. */
     public OptionalLong getEpochMillis() {
-        long clockMillis = convertTimes();
-        return clockMillis == ClusterClock.UNKNOWN
-                ? OptionalLong.empty()
-                : OptionalLong.of(Math.max(clockMillis, getLastMillis(clockMillis)));
+        clock.update();
+        return clock.hasTime() ? OptionalLong.of(toEpochMillis(clock.getServedMillis())) : OptionalLong.empty();
     }
 
     /** Returns the newest readable version that was committed by epochMillis, or null if the first time is later. */
     public @Nullable VersionTime findVersion(long epochMillis) {
-        VersionTime found = state.getTimes().getSamples().findVersion(epochMillis);
+        return findLast(sample -> toEpochMillis(sample.epochMillis()) <= epochMillis);
+    }
+
+    /** Returns the newest readable version that is older than durationMillis by every clock, or null. */
+    @Nullable
+    VersionTime findDueVersion(long durationMillis) {
+        long cutoffMillis = clock.computeCutoffMillis(durationMillis);
+        return findLast(sample -> sample.epochMillis() <= cutoffMillis);
+    }
+
+    private @Nullable VersionTime findLast(Predicate<VersionTime> condition) {
+        VersionTime found = state.getTimes().getSamples().findLast(condition);
         for (VersionTime sample : unlogged) {
-            found = sample.epochMillis() <= epochMillis ? sample : found;
+            found = condition.test(sample) ? sample : found;
         }
         if (found == null) {
             return null;
@@ -83,11 +92,15 @@ public final class VersionTimes {
         for (VersionGap gap : state.getMetadata().gaps().reversed()) {
             version = gap.contains(version) ? gap.lastReadableVersion() : version;
         }
-        return new VersionTime(version, found.epochMillis());
+        return new VersionTime(version, toEpochMillis(found.epochMillis()));
     }
 
     /** Returns a time by which version was committed. The state must have version, and {@link #getEpochMillis} must be present. */
     public long findTime(long version) {
+        return toEpochMillis(findServedMillis(version));
+    }
+
+    private long findServedMillis(long version) {
         VersionTime logged = state.getTimes().getSamples().findTime(version);
         return (logged != null
                         ? logged
@@ -100,18 +113,40 @@ public final class VersionTimes {
 
     /** Returns the start of the last period before which every version is older than epochMillis, or 0. Requires what {@link #findTime} does. */
     long findPeriod(long epochMillis) {
+        return findLastPeriod(version -> findTime(version) < epochMillis);
+    }
+
+    /** Like {@link #findPeriod}, for versions that are older than durationMillis by every clock. */
+    long findDuePeriod(long durationMillis) {
+        long cutoffMillis = clock.computeCutoffMillis(durationMillis);
+        return findLastPeriod(version -> findServedMillis(version) < cutoffMillis);
+    }
+
+    private long findLastPeriod(LongPredicate isOld) {
         List<Long> periodVersions = state.getPeriodVersions();
-        int count = TimeSamples.countWhile(periodVersions, version -> findTime(version - 1) < epochMillis);
+        int count = TimeSamples.countWhile(periodVersions, version -> isOld.test(version - 1));
         long periodVersion = count == 0 ? 0 : periodVersions.get(count - 1);
         // An increment has no repeats, so each copied edge counts as seen at the last step of an import.
         ImportState imports = state.getImports();
         return imports.isReadOnly() || periodVersion <= imports.fenceVersion() ? 0 : periodVersion;
     }
 
+    /** Returns for how long the first version after keptVersion has been older than durationMillis by the wall clock alone, or 0. */
+    long computeDelayMillis(long durationMillis, long keptVersion) {
+        OptionalLong nowMillis = getEpochMillis();
+        if (nowMillis.isEmpty()) {
+            return 0;
+        }
+        VersionTime due = findDueVersion(durationMillis);
+        long version = Math.max(keptVersion, due == null ? 0 : due.version()) + 1;
+        return version > state.getVersion()
+                ? 0
+                : Math.max(0, nowMillis.getAsLong() - findTime(version) - durationMillis);
+    }
+
     /** readings has what the clock of each server with a recent report shows now. */
     public void handleClockReadings(long[] readings) {
-        VersionTime last = state.getTimes().getSamples().getLast();
-        clock.handleReadings(readings, last == null ? 0 : last.epochMillis());
+        clusterClock.handleReadings(readings);
     }
 
     /** The gateway repeats a call that this leader cannot answer yet. */
@@ -162,63 +197,71 @@ public final class VersionTimes {
         unlogged.removeIf(sample -> sample.version() <= state.getTimes().getLastVersion());
         if (state.getVersion() > changes.previousVersion()) {
             recordCommit();
-            convertTimes();
         }
     }
 
-    /** Returns true if no entry so far has any time for the last version. */
+    /** Returns true if the last version has no logged time, or if the served time or its offsets must be logged. */
     boolean needsEntry() {
-        List<VersionTime> appendTimes = state.getTimes().listAppendTimes();
-        long lastVersion = appendTimes.isEmpty()
-                ? state.getTimes().getLastVersion()
-                : appendTimes.getLast().version();
-        return lastVersion < state.getVersion() && getEpochMillis().isPresent();
+        clock.update();
+        long idleMillis = clock.getServedMillis() - state.getTimes().getLastMillis();
+        return clock.canLog()
+                && (getLastLoggedVersion() < state.getVersion()
+                        || idleMillis < 0
+                        || hasUnloggedOffsets()
+                        || (clock.isFinalized() && idleMillis >= computeMaxIdleMillis()));
     }
 
-    /** Returns the last command of the next entry, or null while the cluster's clock is unknown. */
-    RootCommand.@Nullable RecordTimes createCommand() {
-        long clockMillis = convertTimes();
-        return clockMillis == ClusterClock.UNKNOWN
-                ? null
-                : new RootCommand.RecordTimes(clockMillis, List.copyOf(unlogged));
+    /** Returns the last commands of the next entry. */
+    List<RootCommand> createCommands() {
+        clock.update();
+        if (!clock.canLog()) {
+            return List.of();
+        }
+        var record = new RootCommand.RecordTimes(clock.getServedMillis(), List.copyOf(unlogged));
+        return hasUnloggedOffsets()
+                ? List.of(new RootCommand.SetClockOffsets(clock.getOffsets()), record)
+                : List.of(record);
+    }
+
+    private boolean hasUnloggedOffsets() {
+        return !clock.getOffsets().equals(state.getTimes().getOffsets());
+    }
+
+    private long computeMaxIdleMillis() {
+        return Stream.of(Setting.EDGE_LIFETIME_DAYS, Setting.HISTORY_DAYS)
+                .flatMapToLong(setting -> state.getSettings().findMillis(setting).stream())
+                .map(durationMillis -> durationMillis / IDLE_ENTRIES_PER_DURATION)
+                .reduce(MAX_IDLE_MILLIS, Math::min);
+    }
+
+    private long getLastLoggedVersion() {
+        List<VersionTime> appendTimes = state.getTimes().listAppendTimes();
+        return appendTimes.isEmpty()
+                ? state.getTimes().getLastVersion()
+                : appendTimes.getLast().version();
+    }
+
+    private long toEpochMillis(long servedMillis) {
+        return clock.getOffsets().toEpochMillis(servedMillis);
     }
 
     private void recordCommit() {
-        long ownMillis = clock.readOwnMillis();
-        if (!unconverted.isEmpty()
-                && unconverted.getLast().ownMillis() / RESOLUTION_MILLIS == ownMillis / RESOLUTION_MILLIS) {
-            unconverted.removeLast();
-        } else if (unconverted.size() == MAX_UNCONVERTED_COUNT) {
-            unconverted = IntStream.range(0, MAX_UNCONVERTED_COUNT / 2)
-                    .mapToObj(index -> unconverted.get(2 * index + 1))
+        clock.update();
+        if (unlogged.size() >= MAX_UNLOGGED_COUNT) {
+            unlogged = IntStream.range(0, unlogged.size())
+                    .filter(index -> (unlogged.size() - index) % 2 == 1)
+                    .mapToObj(unlogged::get)
                     .collect(Collectors.toCollection(ArrayList::new));
         }
-        unconverted.add(new Commit(state.getVersion(), ownMillis, context.getNanoTime()));
+        TimeSamples.appendThinned(
+                unlogged,
+                new VersionTime(state.getVersion(), clock.getServedMillis()),
+                RESOLUTION_MILLIS,
+                clock.getOffsets());
     }
 
-    /** Returns the reading of the cluster's clock with which it has emptied unconverted, or UNKNOWN. */
-    private long convertTimes() {
-        long clockMillis = clock.readEpochMillis();
-        if (clockMillis != ClusterClock.UNKNOWN && !unconverted.isEmpty()) {
-            long ownMillis = clock.readOwnMillis();
-            for (Commit commit : unconverted) {
-                // A forward step of the wall clock must not make the commit older.
-                long maxAgeMillis = Math.ceilDiv(context.getNanoTime() - commit.nanos(), MILLISECOND);
-                long commitMillis = clockMillis - Math.clamp(ownMillis - commit.ownMillis(), 0, maxAgeMillis);
-                TimeSamples.appendThinned(
-                        unlogged,
-                        new VersionTime(commit.version(), Math.max(commitMillis, getLastMillis(clockMillis))),
-                        RESOLUTION_MILLIS);
-            }
-            unconverted.clear();
-        }
-        return clockMillis;
-    }
-
-    private long getLastMillis(long clockMillis) {
-        long minMillis = state.getTimes().computeMinMillis(clockMillis);
-        return unlogged.isEmpty()
-                ? minMillis
-                : Math.max(minMillis, unlogged.getLast().epochMillis());
+    private void rebaseUnlogged(LongUnaryOperator convertMillis) {
+        unlogged.replaceAll(
+                sample -> new VersionTime(sample.version(), convertMillis.applyAsLong(sample.epochMillis())));
     }
 }

@@ -13,6 +13,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.VersionAssignment;
+import io.stitchgraph.protocol.metadata.ClockOffsets;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationTable;
@@ -280,7 +281,10 @@ public final class RootState {
                 case RootCommand.ShardProgress progress ->
                     getBacklog(progress.shardId()).trim(progress.retainedVersion(), progress.loggedCutIndex());
                 case RootCommand.ShippingProgress progress -> shipping.applyProgress(progress);
-                case RootCommand.RecordTimes record -> times.applyCommand(record, previousVersion, version);
+                case RootCommand.RecordTimes record ->
+                    times.applyCommand(record, previousVersion, version, getClusterVersion());
+                case RootCommand.SetClockOffsets(ClockOffsets offsets) ->
+                    times.getSamples().setOffsets(offsets);
                 case RootCommand.SetPlacement change -> placement = change.placement();
                 case RootCommand.ChangeOperation(OperationChange change) -> {
                     operationChangeCount++;

@@ -8,6 +8,7 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.metadata.VersionGap;
@@ -31,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RootStorage {
     /** Format 1 has no {@link ShippingTable} and no {@link TimeState}. */
-    private static final int FORMAT_VERSION = 2;
+    private static final int RELEASE_060_FORMAT_VERSION = 2;
+
+    /** Written from cluster version 7. It adds the served time. */
+    private static final int FORMAT_VERSION = 3;
 
     private static final int GAPS_FORMAT_VERSION = 1;
 
@@ -100,6 +104,9 @@ public final class RootStorage {
         state.getShipping().encode(metadata);
         state.encodeMetadata(metadata);
         TimeState times = state.getTimes().copy();
+        int formatVersion = state.getClusterVersion() < ClusterVersionRange.RELEASE_070
+                ? RELEASE_060_FORMAT_VERSION
+                : FORMAT_VERSION;
         long uniqueId = context.platform().random().nextLong();
         return (target, onDurable) -> context.runOnWorker(
                 worker,
@@ -107,14 +114,14 @@ public final class RootStorage {
                     Map<Integer, ShardBacklog.SpillFile> newFiles = spillLargeBacklogs(backlogs, uniqueId);
                     Set<String> missingNames = linkSpillFiles(backlogs, target);
                     stitcherWriter.accept(target);
-                    CheckedFiles.writeParts(target, STATE_FILE, FORMAT_VERSION, backlogs.size(), (part, shardId) -> {
+                    CheckedFiles.writeParts(target, STATE_FILE, formatVersion, backlogs.size(), (part, shardId) -> {
                         if (shardId == 0) {
                             part.writeRaw(header.getArray(), 0, header.getLength())
                                     .writeVarint(backlogs.size());
                         }
                         backlogs.get(shardId).encode(part);
                         if (shardId == backlogs.size() - 1) {
-                            times.encode(part);
+                            times.encode(part, /* hasServedTime= */ formatVersion > RELEASE_060_FORMAT_VERSION);
                             part.writeRaw(metadata.getArray(), 0, metadata.getLength());
                         }
                     });
@@ -190,7 +197,9 @@ public final class RootStorage {
         long version = reader.readVarint();
         Placement placement = Placement.decode(reader);
         List<ShardBacklog> backlogs = reader.readList(ShardBacklog::decode);
-        TimeState times = content.formatVersion() > 1 ? TimeState.decode(reader) : new TimeState();
+        TimeState times = content.formatVersion() > 1
+                ? TimeState.decode(reader, /* hasServedTime= */ content.formatVersion() > RELEASE_060_FORMAT_VERSION)
+                : new TimeState();
         ShippingTable shipping =
                 content.formatVersion() > 1 ? ShippingTable.decode(reader) : ShippingTable.create(backlogs);
         for (String name : listSpillFileNames(backlogs)) {

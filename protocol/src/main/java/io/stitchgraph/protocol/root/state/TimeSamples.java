@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.root.state;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.VersionTime;
+import io.stitchgraph.protocol.metadata.ClockOffsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,7 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples of the commit times of versions, ascending in both. A version between two samples has the time of the later one.
+ * Samples of the served times of commits, ascending in both. A version between two samples has the time of the later one.
  * Of the samples in one interval of 100 ms only the last is kept, and the intervals grow with their age. Full chunks are
  * immutable and take about three bytes a sample, so a copy is cheap. One thread at a time may use it.
  */
@@ -83,6 +84,8 @@ public final class TimeSamples {
 
     private List<VersionTime> decodedSamples = List.of();
 
+    private ClockOffsets offsets = ClockOffsets.NONE;
+
     public TimeSamples() {
         this(List.of(), List.of());
     }
@@ -101,13 +104,25 @@ public final class TimeSamples {
     }
 
     TimeSamples copy() {
-        return new TimeSamples(chunks, tail);
+        var copy = new TimeSamples(chunks, tail);
+        copy.offsets = offsets;
+        return copy;
     }
 
-    /** Appends sample to samples, in place of the last one if both are in one interval of resolutionMillis. */
-    public static void appendThinned(List<VersionTime> samples, VersionTime sample, long resolutionMillis) {
+    ClockOffsets getOffsets() {
+        return offsets;
+    }
+
+    void setOffsets(ClockOffsets offsets) {
+        this.offsets = offsets;
+    }
+
+    /** Appends sample to samples, in place of the last one if both are in one interval of resolutionMillis on the wall clock. */
+    public static void appendThinned(
+            List<VersionTime> samples, VersionTime sample, long resolutionMillis, ClockOffsets offsets) {
         if (!samples.isEmpty()
-                && samples.getLast().epochMillis() / resolutionMillis == sample.epochMillis() / resolutionMillis) {
+                && offsets.toEpochMillis(samples.getLast().epochMillis()) / resolutionMillis
+                        == offsets.toEpochMillis(sample.epochMillis()) / resolutionMillis) {
             samples.removeLast();
         }
         samples.add(sample);
@@ -128,7 +143,7 @@ public final class TimeSamples {
             tail.add(sample);
         } else if (sample.version() > last.version()) {
             long epochMillis = Math.max(sample.epochMillis(), last.epochMillis());
-            appendThinned(tail, new VersionTime(sample.version(), epochMillis), RESOLUTION_MILLIS);
+            appendThinned(tail, new VersionTime(sample.version(), epochMillis), RESOLUTION_MILLIS, offsets);
             if (tail.size() > CHUNK_SAMPLE_COUNT) {
                 List<VersionTime> full = tail.subList(0, CHUNK_SAMPLE_COUNT);
                 chunks.add(Chunk.create(RESOLUTION_MILLIS, full));
@@ -155,9 +170,14 @@ public final class TimeSamples {
 
     /** Returns the last sample at or before epochMillis, or null. */
     public @Nullable VersionTime findVersion(long epochMillis) {
-        int chunkIndex = countWhile(chunks, chunk -> chunk.last().epochMillis() <= epochMillis);
+        return findLast(sample -> sample.epochMillis() <= epochMillis);
+    }
+
+    /** Returns the last sample of the prefix for which condition holds, or null. */
+    public @Nullable VersionTime findLast(Predicate<VersionTime> condition) {
+        int chunkIndex = countWhile(chunks, chunk -> condition.test(chunk.last()));
         List<VersionTime> samples = listSamples(chunkIndex);
-        int count = countWhile(samples, sample -> sample.epochMillis() <= epochMillis);
+        int count = countWhile(samples, condition);
         if (count > 0) {
             return samples.get(count - 1);
         }
@@ -201,7 +221,7 @@ public final class TimeSamples {
                         && chunks.get(index - 1).sampleCount() < CHUNK_SAMPLE_COUNT) {
                     samples.addAll(chunks.remove(--index).listSamples());
                 }
-                chunk.listSamples().forEach(sample -> appendThinned(samples, sample, resolutionMillis));
+                chunk.listSamples().forEach(sample -> appendThinned(samples, sample, resolutionMillis, offsets));
                 chunks.set(index, Chunk.create(resolutionMillis, samples));
             }
         }

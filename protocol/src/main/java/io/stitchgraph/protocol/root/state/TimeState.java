@@ -2,8 +2,10 @@ package io.stitchgraph.protocol.root.state;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.VersionTime;
 import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.metadata.ClockOffsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,16 +13,22 @@ import java.util.List;
 /**
  * The part of the root's replicated state that gives each version its time. An entry is committed only after it has been
  * written, so its commit time arrives with a later entry. Until then its append time stands in, which a new leader adopts.
- * Owned by the event loop.
+ * All times are served times, which {@link #getOffsets} converts. Owned by the event loop.
  */
 public final class TimeState {
-    /** A clock that goes back by more than this corrects the times that it has passed. A smaller step only makes times stand still. */
+    /** An append time that goes back by more than this clamps the samples. A leader proposes one only before cluster version 7. */
     private static final long MAX_CLOCK_STEP_MILLIS = Duration.ofDays(1).toMillis();
 
     private final TimeSamples samples;
 
     /** The append times of the versions after the last sample. */
     private final List<VersionTime> appendTimes;
+
+    /** The last append time from cluster version 7 on, or 0. It advances while there are no versions. */
+    private long servedMillis;
+
+    /** The first append time from cluster version 7 on, or 0. Earlier samples are readings of the wall clock. */
+    private long finalizationMillis;
 
     TimeState() {
         this(new TimeSamples(), List.of());
@@ -31,17 +39,46 @@ public final class TimeState {
         this.appendTimes = new ArrayList<>(appendTimes);
     }
 
-    static TimeState decode(ByteReader reader) {
-        return new TimeState(TimeSamples.decode(reader), reader.readList(VersionTime::decode));
+    static TimeState decode(ByteReader reader, boolean hasServedTime) {
+        var state = new TimeState(TimeSamples.decode(reader), reader.readList(VersionTime::decode));
+        if (hasServedTime) {
+            state.servedMillis = reader.readVarint();
+            state.finalizationMillis = reader.readVarint();
+            state.samples.setOffsets(ClockOffsets.decode(reader));
+        }
+        return state;
     }
 
-    void encode(ByteWriter writer) {
+    void encode(ByteWriter writer, boolean hasServedTime) {
         samples.encode(writer);
         writer.writeList(appendTimes, VersionTime::encode);
+        if (hasServedTime) {
+            getOffsets().encode(writer.writeVarint(servedMillis).writeVarint(finalizationMillis));
+        }
     }
 
     TimeState copy() {
-        return new TimeState(samples.copy(), appendTimes);
+        var copy = new TimeState(samples.copy(), appendTimes);
+        copy.servedMillis = servedMillis;
+        copy.finalizationMillis = finalizationMillis;
+        return copy;
+    }
+
+    public ClockOffsets getOffsets() {
+        return samples.getOffsets();
+    }
+
+    public long getFinalizationMillis() {
+        return finalizationMillis;
+    }
+
+    /** Returns the latest logged time, or 0. */
+    public long getLastMillis() {
+        VersionTime last = samples.getLast();
+        long lastMillis = Math.max(servedMillis, last == null ? 0 : last.epochMillis());
+        return appendTimes.isEmpty()
+                ? lastMillis
+                : Math.max(lastMillis, appendTimes.getLast().epochMillis());
     }
 
     public TimeSamples getSamples() {
@@ -73,7 +110,11 @@ public final class TimeState {
     }
 
     /** command is part of the entry that has changed previousVersion to version. */
-    void applyCommand(RootCommand.RecordTimes command, long previousVersion, long version) {
+    void applyCommand(RootCommand.RecordTimes command, long previousVersion, long version, int clusterVersion) {
+        if (clusterVersion >= ClusterVersionRange.RELEASE_070) {
+            servedMillis = command.appendMillis();
+            finalizationMillis = finalizationMillis == 0 ? servedMillis : finalizationMillis;
+        }
         samples.clampTimes(computeMinMillis(command.appendMillis()));
         command.commitTimes().forEach(samples::addSample);
         appendTimes.removeIf(sample -> sample.version() <= getLastVersion());

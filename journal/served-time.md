@@ -1,0 +1,36 @@
+# Deleting by served time
+
+**Problem.** Expiry and `historyDays` subtracted two readings of the wall clock. All clocks 40 days ahead for 5 s deleted every edge and the whole history. So did 40 days back, because a backward step was taken for a
+correction and clamped every later sample for good. A median cannot catch an error that most clocks share.
+
+## What can be known
+
+After 10 days of downtime, clocks that go back by 5 days are either wrong, or end an error of the start. Both runs have the same readings, so every rule that rewrites a time is wrong in one of them. The decision must be reversible.
+
+| Option | Outcome |
+| --- | --- |
+| Cap a forward step in a running process | Misses a start on wrong hardware clocks, the likeliest cause. Not built. |
+| Require readings from a majority of all servers | Stops two wrong clocks of 30, and nothing that all share. Not built: the chosen design covers both. |
+| Keep wall times, and add marks of the served time | Guards deletions only. The clamp still backdates versions, and a clock that is years ahead still thins all samples to an hour. Not built. |
+| Never correct a time | One start in 2095 freezes all times until then. Not built. |
+| **Store samples in served time, and the wall clock as a list of offsets** | A version's age is a subtraction, and a correction changes one small value, which keeps its predecessor. Entries keep their format. |
+
+The served time follows the wall clock while both agree to a second. With the monotonic clock alone, every election and every drift would add an offset, or shift times.
+
+My first version let that second stay as a lead over the monotonic clock. When the median was lost, times then fell 80 ms behind (`VersionTimeTest.ignoresTheWrongClockOfANewLeader`). It also judged two
+disagreeing clocks by the leader's own provisional time, so a leader that was ahead confirmed itself.
+
+## What reversibility allowed
+
+[Earlier](version-times.md), a leader without a median logged no time, and two clocks that disagreed gave none, because a wrong choice could delete data. Now it cannot, and the next median repairs it. So both cases have a time.
+
+## Before the finalization
+
+Offsets cannot be logged, and a jump in the samples looks like a time without writes. Waiting for the finalization would stop every purge. Trusting only the leader's own term would stop them whenever leaders change more often than
+`historyDays`. A leader therefore distrusts the last hour of samples for its first hour. An error that lasts longer than that, across a change of the leader, can still delete early.
+
+## Cost
+
+- Downtime delays each purge by its length, until it is itself older than the setting. `PurgeDelayed` fires at a day.
+- An idle root logs an entry a minute. A change of the leader loses up to that much served time.
+- A version costs the root's leader one more binary search of the offsets. Entries have no new bytes.
