@@ -200,6 +200,8 @@ final class HistoryChecker {
             searchChecker.checkAnswer(exchange, version);
         } else if (exchange.status() == 422) {
             searchChecker.checkLimitExceeded(exchange);
+        } else if (exchange.status() == 409) {
+            searchChecker.checkBlockedStart(exchange);
         }
     }
 

@@ -17,6 +17,8 @@ final class ResponseChecker {
     static final Map<Integer, String> ERROR_CODES = Map.of(
             400,
             "INVALID_ARGUMENT",
+            409,
+            "FAILED_PRECONDITION",
             410,
             "VERSION_EXPIRED",
             422,

@@ -14,7 +14,7 @@ import java.util.Set;
 /** Parses searches and their answers for the {@link PathChecker}. */
 final class SearchChecker {
     private static final Set<String> ERROR_CODES =
-            Set.of("LIMIT_EXCEEDED", "RESOURCE_EXHAUSTED", "UNAVAILABLE", "DEADLINE_EXCEEDED");
+            Set.of("LIMIT_EXCEEDED", "RESOURCE_EXHAUSTED", "UNAVAILABLE", "DEADLINE_EXCEEDED", "FAILED_PRECONDITION");
 
     private final PathChecker paths;
     private final ResponseChecker responses;
@@ -49,6 +49,18 @@ final class SearchChecker {
         }
     }
 
+    /** Takes every 409. */
+    void checkBlockedStart(Exchange exchange) {
+        Request request = exchange.request();
+        if (request.path().equals(Request.PATHS)) {
+            String version = request.query().get("version");
+            paths.checkBlockedStart(
+                    parsePathSearch(request), version == null ? Long.MAX_VALUE : Long.parseLong(version), exchange);
+        } else {
+            report.addViolation(Rule.ERRORS, "only a search may fail for a block", exchange);
+        }
+    }
+
     private void checkNearestBan(Exchange exchange, JsonNode component, long version) {
         JsonNode body = exchange.request().parseBody();
         JsonNode query = body.required("nearestBan");
@@ -62,6 +74,8 @@ final class SearchChecker {
                 report.addViolation(Rule.ERRORS, "a failed search has an unexpected code or further fields", exchange);
             } else if (code.equals("LIMIT_EXCEEDED") && maxLagMillis == 0) {
                 paths.checkLimitExceeded(search, version, exchange);
+            } else if (code.equals("FAILED_PRECONDITION")) {
+                paths.checkBlockedStart(search, version, exchange);
             }
             return;
         }

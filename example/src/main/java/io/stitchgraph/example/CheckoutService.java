@@ -1,5 +1,6 @@
 package io.stitchgraph.example;
 
+import io.stitchgraph.client.CheckResult;
 import io.stitchgraph.client.AsyncStitchgraph;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.NearestBan;
@@ -17,7 +18,8 @@ public final class CheckoutService {
     private static final SearchOptions LIMITS =
             SearchOptions.DEFAULT.withMaxHops(4).withMaxDegree(30);
 
-    /** The search sees every ban and the payment's own edges. It need not wait for other payments' newest edges. */
+    /** The search sees every ban and the payment's own edges. It need not wait for other payments' newest edges, because
+     * {@link RecheckService#addApprovedAccount} searches again with those. */
     private static final ReadMode EDGE_MODE = ReadMode.stale(2000);
 
     private static final int MAX_DECLINED_HOPS = 2;
@@ -39,13 +41,14 @@ public final class CheckoutService {
                 new Edge(user, "device:" + payment.deviceId(), "used"));
         // A missing or malformed device id must not cost the payment its check.
         return graph.writeEdgesSkippingInvalid(edges, List.of(user), LIMITS, EDGE_MODE)
-                .thenApply(result -> decidePayment(result.nearestBans().get(0)))
+                .thenApply(CheckoutService::decidePayment)
                 .exceptionally(failure -> Decision.UNCHECKED);
     }
 
     /** The component's bannedCount decides nothing: hubs join most honest users into one component that has bans. */
-    private static Decision decidePayment(NearestBan nearestBan) {
-        if (!(nearestBan instanceof NearestBan.Answer answer)) {
+    private static Decision decidePayment(CheckResult result) {
+        // A user that does not exist after its payment has had all of its edges skipped, so nothing was checked.
+        if (!result.components().get(0).exists() || !(result.nearestBans().get(0) instanceof NearestBan.Answer answer)) {
             return Decision.UNCHECKED;
         }
         if (!answer.path().isFound()) {

@@ -7,6 +7,6 @@ public enum Decision {
     REVIEW,
     /** The user, its card or its device is banned, or a banned user shares one of them. */
     DECLINE,
-    /** The check or its search failed or timed out. The payment's edges may be missing, so review it later: a repeat is harmless. */
+    /** The check or its search failed or timed out, or the user is blocked or has no valid edge. The payment's edges may be missing, so review it later: a repeat is harmless. */
     UNCHECKED
 }

@@ -1,5 +1,7 @@
 package io.stitchgraph.example;
 
+import io.stitchgraph.client.ComponentsResult;
+import io.stitchgraph.client.Component;
 import io.stitchgraph.client.ChangeEvent;
 import io.stitchgraph.client.ChangePage;
 import io.stitchgraph.client.ErrorCode;
@@ -34,6 +36,9 @@ public final class RecheckService {
     private final Set<String> approvedAccounts;
     private final Consumer<GraphPath> onRevoked;
 
+    /** The approved accounts that no fresh search has covered yet. The feed has no event for a new node. */
+    private final Set<String> pendingAccounts = new HashSet<>();
+
     /** An account leaves approvedAccounts when onRevoked has received its path to a ban. */
     public RecheckService(StitchgraphClient graph, Set<String> approvedAccounts, Consumer<GraphPath> onRevoked) {
         this.graph = graph;
@@ -41,10 +46,16 @@ public final class RecheckService {
         this.onRevoked = onRevoked;
     }
 
+    /** Follows account from the next page on. A stale check can miss the newest edges, so that page searches again. */
+    public void addApprovedAccount(String account) {
+        approvedAccounts.add(account);
+        pendingAccounts.add(account);
+    }
+
     /** Rechecks every account, and returns a cursor for the changes since. It is the first step, and follows a lost cursor. */
     public String recheckAllAccounts() {
         long version = graph.readVersion();
-        recheckAccounts(approvedAccounts);
+        pendingAccounts.addAll(approvedAccounts);
         return processPage(graph.readChanges(version, PAGE_LIMIT, Duration.ZERO));
     }
 
@@ -62,13 +73,19 @@ public final class RecheckService {
     }
 
     private String processPage(ChangePage page) {
+        // A load's merges have no events, and a removal can leave a hub with so few edges that a path may pass it.
+        if (page.events().stream()
+                .anyMatch(event -> event instanceof ChangeEvent.Loaded || event instanceof ChangeEvent.Removed)) {
+            recheckAccounts(approvedAccounts);
+            return page.nextCursor();
+        }
+        pendingAccounts.retainAll(approvedAccounts);
+        recheckAccounts(pendingAccounts);
         for (ChangeEvent event : page.events()) {
             if (event instanceof ChangeEvent.Flagged flagged) {
                 recheckAccounts(listCandidates(flagged));
             } else if (event instanceof ChangeEvent.Ban ban && ban.banned()) {
                 recheckAccounts(listNearNodes(ban.node()));
-            } else if (event instanceof ChangeEvent.Loaded) {
-                recheckAccounts(approvedAccounts);
             }
         }
         return page.nextCursor();
@@ -112,15 +129,30 @@ public final class RecheckService {
         return edges.size() > maxDegree ? List.of() : edges;
     }
 
+    /** An account that does not exist yet stays pending. One that has been erased has no path, and its search would fail. */
     private void recheckAccounts(Collection<String> candidates) {
-        for (String account :
-                candidates.stream().filter(approvedAccounts::contains).toList()) {
-            GraphPath path = graph.findPathToBan(List.of(account), LIMITS, ReadMode.FRESH)
-                    .path();
-            if (path.isFound()) {
-                onRevoked.accept(path);
-                approvedAccounts.remove(account);
+        List<String> accounts =
+                candidates.stream().filter(approvedAccounts::contains).toList();
+        for (int start = 0; start < accounts.size(); start += PAGE_LIMIT) {
+            ComponentsResult result = graph.readComponents(
+                    accounts.subList(start, Math.min(start + PAGE_LIMIT, accounts.size())), ReadMode.FRESH);
+            for (Component component : result.components()) {
+                if (component.bannedCount() > 0) {
+                    revokeIfNearBan(component.node(), result.version());
+                }
+                if (component.exists()) {
+                    pendingAccounts.remove(component.node());
+                }
             }
+        }
+    }
+
+    private void revokeIfNearBan(String account, long version) {
+        GraphPath path = graph.findPathToBan(List.of(account), LIMITS, ReadMode.pinned(version))
+                .path();
+        if (path.isFound()) {
+            onRevoked.accept(path);
+            approvedAccounts.remove(account);
         }
     }
 }

@@ -44,6 +44,12 @@ class CheckoutServiceTest {
     }
 
     @Test
+    void doesNotApproveUserWhoseEdgesWereAllSkipped() throws Exception {
+        checkPayments("1 skipped c d\n");
+        assertThat(output.toString(UTF_8).lines()).containsExactly("1 UNCHECKED");
+    }
+
+    @Test
     void finishesEarlierPaymentsBeforeItRejectsMalformedLine() {
         assertThatThrownBy(() -> checkPayments("1 honest c d\n2 honest\n")).hasMessageContaining("has 2 fields");
         assertThat(output.toString(UTF_8).lines()).containsExactly("1 APPROVE");
@@ -84,7 +90,9 @@ class CheckoutServiceTest {
         NearestBan nearestBan = user.equals("user:unsearched")
                 ? new NearestBan.Failure(ErrorCode.LIMIT_EXCEEDED, "too many nodes")
                 : new NearestBan.Answer(new GraphPath(nodes, edges, 1), 1, 0);
-        var giant = new Component(user, true, false, "id", 1_000_000, 500);
-        return CompletableFuture.completedFuture(new CheckResult(List.of(giant), List.of(nearestBan), 1, List.of()));
+        Component component = user.equals("user:skipped")
+                ? new Component(user, false, false, null, 0, 0)
+                : new Component(user, true, false, "id", 1_000_000, 500);
+        return CompletableFuture.completedFuture(new CheckResult(List.of(component), List.of(nearestBan), 1, List.of()));
     }
 }

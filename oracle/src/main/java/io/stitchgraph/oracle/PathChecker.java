@@ -68,6 +68,15 @@ public final class PathChecker {
         }
     }
 
+    /** Checks that a search for a ban, which has read maxVersion or an earlier one, was allowed to fail for a blocked start key. */
+    public void checkBlockedStart(Search search, long maxVersion, Object evidence) {
+        findings.addCount("searches from a blocked key", 1);
+        if (search.target() != null
+                || search.startKeys().stream().noneMatch(key -> history.isBlocked(key, 0, maxVersion))) {
+            findings.addViolation(Rule.ERRORS, "a search has failed for a block that none of its keys has", evidence);
+        }
+    }
+
     /** The edges of edgeVersion and some own edges, with the nodes and the bans of version. */
     private final class SearchedGraph {
         private final Search search;

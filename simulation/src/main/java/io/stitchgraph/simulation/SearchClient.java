@@ -117,6 +117,9 @@ final class SearchClient {
                             call,
                             version,
                             (checker, evidence) -> checker.checkLimitExceeded(search, version, evidence));
+                } else if (failure.code() == ErrorCode.FAILED_PRECONDITION) {
+                    addCheck(
+                            call, version, (checker, evidence) -> checker.checkBlockedStart(search, version, evidence));
                 }
             }
         }

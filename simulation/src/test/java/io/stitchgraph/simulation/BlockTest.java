@@ -2,6 +2,13 @@ package io.stitchgraph.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
+import io.stitchgraph.protocol.api.SearchLimits;
+import io.stitchgraph.protocol.api.PathResult;
+import io.stitchgraph.protocol.api.PathQuery;
+import io.stitchgraph.protocol.api.NearestBanQuery;
+import io.stitchgraph.protocol.api.NearestBan;
+import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.protocol.api.BanRequest;
@@ -74,6 +81,45 @@ class BlockTest {
                     .isEmpty();
         }
         assertThat(readSizes(JUNK)).containsExactly(7L);
+    }
+
+    @Test
+    void failsSearchForBanFromBlockedKey() {
+        waitFor(sendBans(0, "card:stolen"));
+        long blockVersion = blockKeys(List.of("account:7"));
+        var limits = new SearchLimits(4, 30, List.of(), 1000);
+
+        for (int serverId : script.cluster.getServerIds()) {
+            for (String source : List.of("account:7", "account:8")) {
+                CheckResult check = waitFor(send(
+                        serverId,
+                        (service, callback) -> service.writeEdgesAndSearch(
+                                List.of(createEdge(source, "card:stolen")),
+                                Keys.encodeKeys(List.of("account:7", "account:absent", "card:stolen")),
+                                new NearestBanQuery(limits, new ReadMode.Stale(2000)),
+                                TIMEOUT_MILLIS,
+                                callback)));
+                assertThat(check.nearestBans())
+                        .map(outcome -> outcome instanceof NearestBan.Answer answer
+                                ? (Object) answer.path().isFound()
+                                : ((NearestBan.Failure) outcome).code())
+                        .containsExactly(ErrorCode.FAILED_PRECONDITION, false, true);
+            }
+        }
+        assertThat(findPath(limits, ReadMode.FRESH, "account:absent", "account:7")
+                        .getErrorCode())
+                .isEqualTo(ErrorCode.FAILED_PRECONDITION);
+        assertThat(findPath(limits, ReadMode.FRESH, "account:8", "account:7")
+                        .getResult()
+                        .path()
+                        .isFound())
+                .isTrue();
+
+        long unblockVersion = unblockKey("first", "account:7").result().version();
+        assertThat(LongStream.of(blockVersion - 1, blockVersion, unblockVersion - 1, unblockVersion)
+                        .mapToObj(version -> findPath(limits, new ReadMode.Pinned(version), "account:7")
+                                .isSuccessful()))
+                .containsExactly(true, false, false, true);
     }
 
     @Test
@@ -285,6 +331,12 @@ class BlockTest {
         return waitFor(send(
                 script.getLeaderId(ScriptedCluster.ROOT),
                 (service, callback) -> call.accept(service.getOperations(), callback)));
+    }
+
+    private Call<PathResult> findPath(SearchLimits limits, ReadMode mode, String... keys) {
+        var query = new PathQuery(Keys.encodeKeys(List.of(keys)), null, limits);
+        return script.client.waitForCall(
+                send(1, (service, callback) -> service.findPath(query, mode, TIMEOUT_MILLIS, callback)));
     }
 
     private List<Long> readEdgeVersions(String key) {

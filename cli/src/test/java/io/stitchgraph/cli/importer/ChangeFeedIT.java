@@ -4,6 +4,7 @@ import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
 import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import io.stitchgraph.client.ChangeEvent;
 import io.stitchgraph.client.ChangePage;
 import io.stitchgraph.client.Edge;
@@ -85,5 +86,27 @@ class ChangeFeedIT extends RestoreTestBase {
         runSuccessfully(cluster, "import", "--bulk", writeFile(List.of("user:first,card:4")));
         service.processNextPage(cursor, Duration.ZERO);
         assertThat(approved).containsExactly("user:far");
+    }
+
+    @Test
+    void exampleRevokesNewAccountAndAccountBehindFormerHub() throws Exception {
+        Set<String> approved = new HashSet<>(Set.of("user:later", "user:0", "user:erased"));
+        client.writeBans(List.of("user:banned"), true);
+        List<Edge> hubEdges = IntStream.range(0, 30)
+                .mapToObj(index -> new Edge("user:" + index, "device:hub"))
+                .toList();
+        client.writeEdges(hubEdges);
+        client.writeEdges(List.of(new Edge("user:banned", "device:hub"), new Edge("user:banned", "card:1")));
+        runSuccessfully(cluster, "erase", "user:erased");
+        var service = new RecheckService(client, approved, _ -> {});
+        String cursor = service.recheckAllAccounts();
+
+        client.writeEdges(List.of(new Edge("user:later", "card:1"), new Edge("user:added", "card:1")));
+        service.addApprovedAccount("user:added");
+        cursor = service.processNextPage(cursor, Duration.ZERO);
+        assertThat(approved).containsExactlyInAnyOrder("user:0", "user:erased");
+        runSuccessfully(cluster, "remove", "nodes", "user:1", "--yes");
+        service.processNextPage(cursor, Duration.ZERO);
+        assertThat(approved).containsExactly("user:erased");
     }
 }

@@ -1,5 +1,11 @@
 package io.stitchgraph.protocol.block;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Comparator;
+import java.util.Collections;
 import io.stitchgraph.core.block.BlockHash;
 import io.stitchgraph.core.block.BlockHasher;
 import io.stitchgraph.platform.ByteReader;
@@ -101,6 +107,33 @@ public final class BlockList {
             }
         }
         return false;
+    }
+
+    /** Returns whether key is blocked in some version from fromVersion to toVersion. The time follows the changes since fromVersion. */
+    public boolean containsKey(byte[] key, long fromVersion, long toVersion, BlockHasher hasher) {
+        Map<BlockHash, BlockHash> hashesBySecret = new HashMap<>();
+        Predicate<BlockGroup> hasKey = group -> group.containsHash(
+                hashesBySecret.computeIfAbsent(group.getSecret(), secret -> hasher.hashKey(secret, key)));
+        // The first change after fromVersion shows the state in that version.
+        Set<BlockHash> changedSecrets = new HashSet<>();
+        for (Entry entry : entries.subList(countEntriesThrough(fromVersion), entries.size())) {
+            for (BlockGroup group : entry.change().groups()) {
+                if (hasKey.test(group)) {
+                    boolean isFirstChange = changedSecrets.add(group.getSecret());
+                    if (entry.change().blocks() ? entry.version() <= toVersion : isFirstChange) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return groups.stream().anyMatch(group -> !changedSecrets.contains(group.getSecret()) && hasKey.test(group));
+    }
+
+    /** Returns the number of entries up to version. */
+    int countEntriesThrough(long version) {
+        int index = Collections.binarySearch(
+                entries, new Entry(version, BlockChange.NONE), Comparator.comparingLong(Entry::version));
+        return index >= 0 ? index + 1 : -index - 1;
     }
 
     /** Returns the change that blocks keys. It is valid for any list. The first block draws the secret from random. */

@@ -67,6 +67,27 @@ public final class Blocks {
         return isBlocked(edge.source()) || isBlocked(edge.target());
     }
 
+    /**
+     * Fails request if one of absentKeys is blocked in a version from fromVersion to toVersion, and otherwise runs onUnblocked. The
+     * edges of a blocked key are not stored, so a search that finds no ban from it would not mean that none is near.
+     */
+    public void refuseBlockedKeys(
+            Request<?> request, List<byte[]> absentKeys, long fromVersion, long toVersion, Runnable onUnblocked) {
+        if (absentKeys.isEmpty()) {
+            onUnblocked.run();
+            return;
+        }
+        runWhenKnown(request, toVersion, () -> {
+            if (absentKeys.stream().anyMatch(key -> list.containsKey(key, fromVersion, toVersion, hasher))) {
+                request.fail(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "a start node of the search is blocked, so its edges are not stored, and its distance to a ban is unknown");
+            } else {
+                onUnblocked.run();
+            }
+        });
+    }
+
     /** blockVersion is the version of the root's list at version. */
     public void handleVersionUpdate(long version, long blockVersion) {
         if (version <= knownVersion) {

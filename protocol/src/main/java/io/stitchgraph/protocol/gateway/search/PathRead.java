@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.gateway.search;
 
+import java.util.stream.IntStream;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.TimedStep;
@@ -113,7 +114,7 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
                             starts -> searchBan(
                                     traversal,
                                     starts,
-                                    path -> BanNotes.addNote(services.gateway(), read, path, version, onPath)));
+                                    path -> finishBanSearch(read, version, starts, path, onPath)));
         } else {
             List<byte[]> keys = new ArrayList<>(query.keys());
             keys.add(target);
@@ -137,6 +138,19 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
         var search = new BanSearch(traversal, roots, onPath);
         search.setBanVersion(traversal.version);
         search.advanceSearch();
+    }
+
+    private void finishBanSearch(
+            Read<PathResult> read, long version, NodeReader starts, GraphPath path, Consumer<GraphPath> onPath) {
+        if (path.isFound()) {
+            BanNotes.addNote(services.gateway(), read, path, version, onPath);
+            return;
+        }
+        List<byte[]> absentKeys = IntStream.range(0, query.keys().size())
+                .filter(index -> starts.getLabel(index) == Labels.NONE)
+                .mapToObj(query.keys()::get)
+                .toList();
+        services.gateway().blocks().refuseBlockedKeys(read, absentKeys, version, version, () -> onPath.accept(path));
     }
 
     /** ends has the start keys, and then target. */

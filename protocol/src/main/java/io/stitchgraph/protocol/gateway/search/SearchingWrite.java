@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A stale search starts beside the commit, at a shipped version and with the write's own edges, if the write's lookups
  * show a ban in one of its components. The write's version then supplies the bans. A key whose component has no ban at that
  * version needs no search. A fresh search starts at the write's version, and so does one whose older version proves unusable.
- * No failure of a search fails the write. Owned by the event loop.
+ * The search from a blocked key fails. No failure of a search fails the write. Owned by the event loop.
  */
 final class SearchingWrite implements Callback<Components>, WriteObserver {
     private static final int MAX_SEARCH_COUNT = 16_384;
@@ -72,9 +72,24 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         public void start() {
             if (components != null && components.nodes().get(position).banned()) {
                 completeWithNote(GraphPath.createWithoutEdges(checkKeys.get(position)));
+            } else if (components != null && components.nodes().get(position).componentId() == null) {
+                // The update of that version spares the root a call for its blocks.
+                services.edgeVersions().runWhenPublished(this, getVersion(), this::completeUnlessBlocked);
             } else {
                 search.advanceSearch();
             }
+        }
+
+        /** An unblock may lie between the version in which the write has skipped the key's edges and its own. */
+        private void completeUnlessBlocked() {
+            services.gateway()
+                    .blocks()
+                    .refuseBlockedKeys(
+                            this,
+                            List.of(checkKeys.get(position)),
+                            requireNonNull(components).skippedEdges().isEmpty() ? getVersion() : startVersion,
+                            getVersion(),
+                            () -> complete(GraphPath.createNotFound(0)));
         }
 
         @Override
@@ -106,6 +121,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
     private final NearestBanQuery query;
     private final Callback<CheckResult> callback;
     private final long deadlineNanos;
+    private final long startVersion;
     private final List<KeyState> states;
     private List<Edge> edges;
     private List<AbsentKey> absentKeys = List.of();
@@ -130,6 +146,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         this.callback = callback;
         long searchMillis = timeoutMillis - Math.min(timeoutMillis / RESPONSE_TIME_DIVISOR, MAX_RESPONSE_MILLIS);
         deadlineNanos = getNanoTime() + searchMillis * MILLISECOND;
+        startVersion = services.gateway().context().view().getLatestVersion();
         states = new ArrayList<>(checkKeys.size());
         checkKeys.forEach(_ -> states.add(new KeyState()));
     }
@@ -156,7 +173,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         for (int position = 0; position < states.size(); position++) {
             Components.NodeState node = result.nodes().get(position);
             KeyState state = states.get(position);
-            if (node.banned()) {
+            if (node.banned() || node.componentId() == null) {
                 startSearch(position, null);
             } else if (node.bannedCount() == 0) {
                 cancelSearch(state);
