@@ -1,7 +1,7 @@
 package io.stitchgraph.example;
 
-import io.stitchgraph.client.CheckResult;
 import io.stitchgraph.client.AsyncStitchgraph;
+import io.stitchgraph.client.CheckResult;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.NearestBan;
 import io.stitchgraph.client.ReadMode;
@@ -48,7 +48,8 @@ public final class CheckoutService {
     /** The component's bannedCount decides nothing: hubs join most honest users into one component that has bans. */
     private static Decision decidePayment(CheckResult result) {
         // A user that does not exist after its payment has had all of its edges skipped, so nothing was checked.
-        if (!result.components().get(0).exists() || !(result.nearestBans().get(0) instanceof NearestBan.Answer answer)) {
+        if (!result.components().get(0).exists()
+                || !(result.nearestBans().get(0) instanceof NearestBan.Answer answer)) {
             return Decision.UNCHECKED;
         }
         if (!answer.path().isFound()) {

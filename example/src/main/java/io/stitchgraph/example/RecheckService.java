@@ -1,9 +1,9 @@
 package io.stitchgraph.example;
 
-import io.stitchgraph.client.ComponentsResult;
-import io.stitchgraph.client.Component;
 import io.stitchgraph.client.ChangeEvent;
 import io.stitchgraph.client.ChangePage;
+import io.stitchgraph.client.Component;
+import io.stitchgraph.client.ComponentsResult;
 import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.GraphPath;
 import io.stitchgraph.client.ReadMode;

@@ -93,6 +93,7 @@ class CheckoutServiceTest {
         Component component = user.equals("user:skipped")
                 ? new Component(user, false, false, null, 0, 0)
                 : new Component(user, true, false, "id", 1_000_000, 500);
-        return CompletableFuture.completedFuture(new CheckResult(List.of(component), List.of(nearestBan), 1, List.of()));
+        return CompletableFuture.completedFuture(
+                new CheckResult(List.of(component), List.of(nearestBan), 1, List.of()));
     }
 }

@@ -2,27 +2,26 @@ package io.stitchgraph.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
-import io.stitchgraph.protocol.api.SearchLimits;
-import io.stitchgraph.protocol.api.PathResult;
-import io.stitchgraph.protocol.api.PathQuery;
-import io.stitchgraph.protocol.api.NearestBanQuery;
-import io.stitchgraph.protocol.api.NearestBan;
-import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.Hubs;
 import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.NearestBan;
+import io.stitchgraph.protocol.api.NearestBanQuery;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.PathQuery;
+import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RemovalRequest;
+import io.stitchgraph.protocol.api.SearchLimits;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.operation.LoadBatch;
@@ -33,12 +32,14 @@ import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.PartEnd;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Blocks of absent nodes, as a restore adds them. They reset no window, so only the root's own test stops a stale write. */
@@ -159,6 +160,32 @@ class BlockTest {
         script.cluster.getNetwork().healPartitions();
         assertThat(waitFor(write).skippedEdges()).isEmpty();
         assertThat(readSizes(JUNK)).containsExactly(3L);
+    }
+
+    @Test
+    void loadsEdgeOfUnblockedNodeThroughServerThatMissedTheUnblock() {
+        int serverId = script.findServerOutside(ScriptedCluster.ROOT);
+        blockKeys(List.of(JUNK));
+        String id = this.<OperationStatus>callOperations((operations, callback) -> operations.startLoad(
+                        "load", 1, LoadPart.createUnfinished(1, 1, 0, 0), TIMEOUT_MILLIS, callback))
+                .record()
+                .formatPublicId();
+        List<LoadBatch> batches = new ArrayList<>();
+        BiConsumer<GraphService, Callback<LoadReceipts>> upload = (service, callback) -> {
+            OperationService operations = service.getOperations();
+            batches.add(LoadBatch.createFromEdges(operations.getPartitioner(), List.of(createEdge("account:1", JUNK))));
+            operations.stageEdges(id, batches.getLast(), TIMEOUT_MILLIS, callback);
+        };
+        waitFor(send(serverId, upload));
+
+        script.cluster.getNetwork().isolateServer(serverId);
+        unblockKey("first", JUNK);
+        Call<LoadReceipts> lateUpload = send(serverId, upload);
+        script.runFor(Duration.ofMillis(20));
+        script.cluster.getNetwork().healPartitions();
+        waitFor(lateUpload);
+
+        assertThat(batches).map(batch -> batch.getSkippedCount().get()).containsExactly(1, 0);
     }
 
     @Test

@@ -1,20 +1,20 @@
 package io.stitchgraph.protocol.block;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Comparator;
-import java.util.Collections;
 import io.stitchgraph.core.block.BlockHash;
 import io.stitchgraph.core.block.BlockHasher;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.gateway.search;
 
-import java.util.stream.IntStream;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.TimedStep;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * A request for a path. The labels of its ends come first, which drop each start whose component has no ban, or lacks the
@@ -112,9 +112,7 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
                     .readAt(
                             version,
                             starts -> searchBan(
-                                    traversal,
-                                    starts,
-                                    path -> finishBanSearch(read, version, starts, path, onPath)));
+                                    traversal, starts, path -> finishBanSearch(read, version, starts, path, onPath)));
         } else {
             List<byte[]> keys = new ArrayList<>(query.keys());
             keys.add(target);

@@ -174,16 +174,21 @@ final class Uploads {
         @Override
         public void start() {
             if (tally.hasCurrentBlocks || slices.isEmpty()) {
-                skipBlockedEdges();
-                return;
+                skipBlockedEdges(/* isCurrent= */ false);
+            } else {
+                confirmBlocks();
             }
+        }
+
+        private void confirmBlocks() {
             blocks.runWhenCurrent(this, _ -> {
                 tally.hasCurrentBlocks = true;
-                skipBlockedEdges();
+                skipBlockedEdges(/* isCurrent= */ true);
             });
         }
 
-        private void skipBlockedEdges() {
+        /** The load's job finds a block that the list lacks. Only a current list may skip an edge, since another may lack an unblock. */
+        private void skipBlockedEdges(boolean isCurrent) {
             BlockList list = blocks.getList();
             if (list.isEmpty() || slices.isEmpty()) {
                 submitSlices();
@@ -192,14 +197,20 @@ final class Uploads {
             List<LoadBatch.Slice> input = List.copyOf(slices);
             context.runOnWorker(
                     filterWorker, () -> LoadBatch.copyUnblockedEdges(context.partitioner(), input, list), batch -> {
-                        if (!isDone()) {
-                            skippedCount.set((int)
-                                    (volume.getEdgeCount() - batch.getVolume().getEdgeCount()));
-                            volume = batch.getVolume();
-                            slices.clear();
-                            slices.addAll(batch.getSlices());
-                            submitSlices();
+                        if (isDone()) {
+                            return;
                         }
+                        int blockedCount =
+                                (int) (volume.getEdgeCount() - batch.getVolume().getEdgeCount());
+                        if (blockedCount > 0 && !isCurrent) {
+                            confirmBlocks();
+                            return;
+                        }
+                        skippedCount.set(blockedCount);
+                        volume = batch.getVolume();
+                        slices.clear();
+                        slices.addAll(batch.getSlices());
+                        submitSlices();
                     });
         }
 

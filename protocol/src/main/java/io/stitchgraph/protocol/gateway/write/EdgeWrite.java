@@ -267,6 +267,8 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
         RestoreState restore = services.context().view().getMetadata().content().restore();
         if (!checkKeys.isEmpty() && restore != null) {
             fail(ErrorCode.UNAVAILABLE, restore.createStatus().description());
+        } else if (!checkKeys.isEmpty() && version < services.context().view().getOldestVersion()) {
+            fail(ErrorCode.VERSION_EXPIRED, EXPIRED_MESSAGE);
         } else if (!checkKeys.isEmpty() && services.metadataBarrier().isSkipped(version)) {
             fail(ErrorCode.UNAVAILABLE, "a restore ended during this check; send it again");
         } else {
