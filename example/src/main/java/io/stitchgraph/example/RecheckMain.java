@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 
 /** Runs the {@link RecheckService} for the keys in a file, and prints "REVOKE" and the path of each account that nears a ban. */
@@ -28,7 +28,7 @@ public final class RecheckMain {
                         Arrays.stream(arguments).skip(3).map(URI::create).toList())
                 .setCaFile(Path.of(arguments[1]))
                 .setToken(Files.readString(Path.of(arguments[2])).strip());
-        Set<String> accounts = new HashSet<>(Files.readAllLines(Path.of(arguments[0])));
+        Set<String> accounts = new LinkedHashSet<>(Files.readAllLines(Path.of(arguments[0])));
         accounts.removeIf(String::isBlank);
         try (var client = new StitchgraphClient(options)) {
             var service = new RecheckService(

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -36,8 +37,8 @@ public final class RecheckService {
     private final Set<String> approvedAccounts;
     private final Consumer<GraphPath> onRevoked;
 
-    /** The approved accounts that no fresh search has covered yet. The feed has no event for a new node. */
-    private final Set<String> pendingAccounts = new HashSet<>();
+    /** The approved accounts that no fresh search has covered yet, oldest first. The feed has no event for a new node. */
+    private final Set<String> pendingAccounts = new LinkedHashSet<>();
 
     /** An account leaves approvedAccounts when onRevoked has received its path to a ban. */
     public RecheckService(StitchgraphClient graph, Set<String> approvedAccounts, Consumer<GraphPath> onRevoked) {

@@ -74,7 +74,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
                 completeWithNote(GraphPath.createWithoutEdges(checkKeys.get(position)));
             } else if (components != null && components.nodes().get(position).componentId() == null) {
                 // The update of that version spares the root a call for its blocks.
-                services.edgeVersions().runWhenPublished(this, getVersion(), this::completeUnlessBlocked);
+                services.gateway().recentChanges().runWhenPublished(this, getVersion(), this::completeUnlessBlocked);
             } else {
                 search.advanceSearch();
             }
