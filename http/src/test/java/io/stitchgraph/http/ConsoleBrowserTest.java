@@ -11,6 +11,7 @@ import io.stitchgraph.protocol.api.NearestBan;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.ServerStatus.State;
+import io.stitchgraph.protocol.operation.OperationResult;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,54 @@ class ConsoleBrowserTest {
         }
         browser.click("#latest");
         browser.waitForTexts("#past-notice");
+    }
+
+    @Test
+    void stepsToTheBanOfAnUndrawnNodeAndKeepsTheNoticeOfAPastVersion() throws Exception {
+        server.addStar("ip:1", 40);
+        RawClient client = server.connect();
+        String otherEdge = "{'edges':[{'source':'other:1','target':'other:2'}]}";
+        client.post("/v1/edges", otherEdge);
+        client.post("/v1/bans", "{'nodes':['account:7'],'banned':true}");
+        client.post("/v1/edges", otherEdge);
+        client.post("/v1/edges", otherEdge);
+        openPage("?node=account:5&version=1");
+        browser.waitForTexts("#verdict, .node", "No ban in the component", "account:5", "ip:1");
+
+        browser.click("#later");
+
+        String pastNotice = "This is the graph as of version 3. The latest version is 5.";
+        browser.waitForTexts("#verdict, #past-notice", "No ban within 4 hops", pastNotice);
+        browser.click("#later");
+        browser.waitForTexts(
+                "#past-notice, #step-notice", pastNotice, "Found no later change of the drawn nodes or of the verdict.");
+        browser.click("#earlier");
+        browser.waitForTexts("#verdict, #step-notice", "No ban in the component");
+    }
+
+    @Test
+    void confirmsNoChangeByAStrayEnter() throws Exception {
+        server.addStar("ip:1", 40);
+        openPage("?node=ip:1");
+        browser.click("#ban");
+        browser.findElement("dialog");
+        browser.driver.switchTo().activeElement().sendKeys(Keys.ENTER);
+        browser.waitForTexts("dialog, #ban:enabled", "Ban");
+        assertThat(server.service.banChanges).isEmpty();
+
+        server.service.operations.removalResult = new OperationResult(1, Map.of("removedEdgeCount", 40L), List.of());
+        browser.click("#remove");
+        browser.waitForTexts("dialog .primary", "Remove 40 edges");
+        assertThat(browser.driver.switchTo().activeElement().getText()).isEqualTo("Cancel");
+        browser.driver.executeCdpCommand(
+                "Input.dispatchKeyEvent",
+                Map.of("type", "keyDown", "key", "Enter", "text", "\r", "windowsVirtualKeyCode", 13, "autoRepeat", true));
+        browser.findElement("#block").sendKeys(Keys.ENTER);
+        browser.waitUntilIdle();
+        assertThat(server.service.operations.lastRemoval.isDryRun()).isTrue();
+
+        browser.click("dialog .primary");
+        browser.waitForTextContaining("#action-result", "40 edges removed, and the key is blocked");
     }
 
     @Test

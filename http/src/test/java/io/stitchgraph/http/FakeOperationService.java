@@ -39,6 +39,9 @@ final class FakeOperationService implements OperationService {
     volatile BlockList blocks = BlockList.EMPTY;
     volatile RemovalRequest lastRemoval;
 
+    /** If set, each removal is done at once. */
+    volatile OperationResult removalResult;
+
     @Override
     public void startLoad(
             String name, int partCount, LoadPart part, long timeoutMillis, Callback<OperationStatus> callback) {
@@ -78,7 +81,13 @@ final class FakeOperationService implements OperationService {
     public void startRemoval(
             String requestId, RemovalRequest request, long timeoutMillis, Callback<OperationStatus> callback) {
         lastRemoval = request;
-        startOperation(new OperationRecord.Definition(OperationKind.REMOVAL, requestId, TAG, 0, 0), null, callback);
+        var definition = new OperationRecord.Definition(OperationKind.REMOVAL, requestId, TAG, 0, 0);
+        if (removalResult == null) {
+            startOperation(definition, null, callback);
+        } else {
+            table = table.addDoneOperation(definition, removalResult);
+            callback.handleSuccess(createStatus(table.findByName(definition)));
+        }
     }
 
     @Override

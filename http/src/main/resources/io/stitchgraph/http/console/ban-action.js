@@ -29,6 +29,7 @@ export async function confirmBanChange({ key, isBanned, exists }) {
     exists ? `${verb} this node?` : "This node does not exist",
     [keyElement, consequence, reason, reference],
     exists ? verb : "Create and ban",
+    { changesGraph: true },
   );
   return isConfirmed ? { reason: reason.value.trim(), reference: reference.value.trim() } : null;
 }

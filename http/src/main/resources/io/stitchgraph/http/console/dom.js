@@ -80,10 +80,20 @@ export function renderStatistics(id, valuesByLabel) {
   );
 }
 
-/** Shows a modal dialog and resolves to true if the user confirms it. */
-export function showDialog(title, content, confirmLabel, confirmClass = "") {
-  const cancel = createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
-  const confirm = createElement("button", { className: `primary ${confirmClass}`, value: "confirm" }, confirmLabel);
+/**
+ * Shows a modal dialog and resolves to true if the user confirms it. A dialog can open while a key is held or about to
+ * be pressed, so one that changesGraph starts on Cancel, and only its button confirms one that isDestructive.
+ */
+export function showDialog(title, content, confirmLabel, { changesGraph = false, isDestructive = false } = {}) {
+  const cancel = createElement(
+    "button",
+    { className: "cancel", type: "button", autofocus: changesGraph, onclick: () => dialog.close() },
+    "Cancel",
+  );
+  const confirmProperties = isDestructive
+    ? { className: "primary destructive", type: "button", onclick: () => dialog.close("confirm") }
+    : { className: "primary", value: "confirm" };
+  const confirm = createElement("button", confirmProperties, confirmLabel);
   const form = createElement(
     "form",
     { method: "dialog" },
@@ -92,6 +102,9 @@ export function showDialog(title, content, confirmLabel, confirmClass = "") {
     createElement("div", { className: "actions" }, cancel, confirm),
   );
   const dialog = createElement("dialog", {}, form);
+  dialog.onkeydown = (event) => {
+    if (event.key === "Enter" && event.repeat) event.preventDefault();
+  };
   document.body.append(dialog);
   dialog.showModal();
   return new Promise((resolve) => {

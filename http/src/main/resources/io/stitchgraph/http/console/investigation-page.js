@@ -18,7 +18,7 @@ import {
 import { showPath } from "./path-panel.js";
 import { removeNode } from "./removal-action.js";
 import { renderSelection } from "./selection-panel.js";
-import { listChangeVersions } from "./timeline.js";
+import { findEarlierStep, findLaterStep } from "./timeline.js";
 
 /** What is shown, or null: { component, isPast, limits, signal }, and once it is drawn, path and neighborhood. */
 let view = null;
@@ -54,6 +54,7 @@ function showLocation(isTyped = false) {
   const state = readState();
   const hasSubject = state.node !== undefined || state.component !== undefined;
   setNotice("error", "");
+  setNotice("step-notice", "");
   getElement("welcome").hidden = hasSubject;
   renderControls(state);
   // The previous result must never appear to be the answer for another key or version.
@@ -240,20 +241,15 @@ async function runChange(change) {
   }
 }
 
-/** direction is -1 for the state before the shown one, and 1 for the state after it. */
-function stepToChange(direction) {
+/** Shows the version that findStep resolves to. The notice of a past version stays if there is none. */
+function stepToChange(findStep, direction) {
   if (view === null) return;
-  const { component, neighborhood } = view;
+  const shownView = view;
   runTask(async (signal) => {
-    const nodes = neighborhood?.listDrawnNodes() ?? [{ key: component.node, depth: 0 }];
-    const versions = await listChangeVersions(nodes, neighborhood?.listDrawnEdges(nodes) ?? [], signal);
+    const version = await findStep(shownView);
     signal.throwIfAborted();
-    const version = versions[versions.findLastIndex((candidate) => candidate <= component.version) + direction];
     if (version === undefined) {
-      setNotice(
-        "past-notice",
-        `No drawn node got an edge, a ban or an unban ${direction < 0 ? "before this state" : `after version ${component.version}`}.`,
-      );
+      setNotice("step-notice", `Found no ${direction} change of the drawn nodes or of the verdict.`);
     } else {
       navigateTo(formatLink({ version }));
     }
@@ -272,8 +268,8 @@ handleSubmit("version-form", () => navigateTo(formatLink({ version: getElement("
 handleSubmit("limits", () =>
   navigateTo(formatLink({ maxHops: getElement("max-hops").value, maxDegree: getElement("max-degree").value })),
 );
-getElement("earlier").onclick = () => stepToChange(-1);
-getElement("later").onclick = () => stepToChange(1);
+getElement("earlier").onclick = () => stepToChange(findEarlierStep, "earlier");
+getElement("later").onclick = () => stepToChange(findLaterStep, "later");
 getElement("latest").onclick = () => navigateTo(formatLink({ version: undefined }));
 window.onpopstate = () => showLocation();
 // The browser's back/forward cache would show an answer from before a ban.

@@ -22,8 +22,7 @@ export async function showPath(view, onSelect, onRetry) {
   }
   renderPanel("neutral", "Searching…", createText("Searching for the nearest ban…"));
   try {
-    const body = { nodes: [component.node], maxHops: limits.maxHops, maxDegree: limits.maxDegree ?? undefined };
-    const path = await callApi("paths", { version: component.version }, { body, signal });
+    const path = await searchBan(component, limits, signal);
     signal.throwIfAborted();
     if (path.found) {
       const verdict = path.hops === 0 ? "Banned" : `Ban ${formatCount(path.hops, "hop")} away`;
@@ -43,6 +42,11 @@ export async function showPath(view, onSelect, onRetry) {
     renderPanel("warning", "Distance to a ban unknown", createFailureNotice(message, onRetry));
     return NO_PATH;
   }
+}
+
+export function searchBan({ node, version }, limits, signal) {
+  const body = { nodes: [node], maxHops: limits.maxHops, maxDegree: limits.maxDegree ?? undefined };
+  return callApi("paths", { version }, { body, signal });
 }
 
 function renderPanel(severity, verdict, content) {

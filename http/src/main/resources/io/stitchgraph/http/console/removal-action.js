@@ -28,7 +28,8 @@ export async function removeNode(key) {
     ),
     createElement("label", {}, blockInput, " Block the key, so that later writes skip its edges"),
   ];
-  if (!(await showDialog("Remove this node?", content, `Remove ${edgeCount}`, "destructive"))) return false;
+  const dialogOptions = { changesGraph: true, isDestructive: true };
+  if (!(await showDialog("Remove this node?", content, `Remove ${edgeCount}`, dialogOptions))) return false;
   const subject = `The removal of “${key}”`;
   try {
     const { version, removedEdgeCount } = await runRemoval({ nodes: [key], block: blockInput.checked }, subject);
