@@ -149,8 +149,9 @@ public final class ConnectionOptions {
                 + (caFile == null ? "" : " --ca-file " + quoteArgument(caFile.toString()));
     }
 
-    private static String quoteArgument(String text) {
-        return text.matches("[\\w./:-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+    /** Returns text as one word of a shell. */
+    public static String quoteArgument(String text) {
+        return text.matches("[\\w./:,=-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
     }
 
     public boolean allowsClearTextToken() {

@@ -100,7 +100,9 @@ class ConsoleBrowserTest {
         browser.waitForTexts("#verdict, #past-notice", "No ban within 4 hops", pastNotice);
         browser.click("#later");
         browser.waitForTexts(
-                "#past-notice, #step-notice", pastNotice, "Found no later change of the drawn nodes or of the verdict.");
+                "#past-notice, #step-notice",
+                pastNotice,
+                "Found no later change of the drawn nodes or of the verdict.");
         browser.click("#earlier");
         browser.waitForTexts("#verdict, #step-notice", "No ban in the component");
     }
@@ -121,7 +123,17 @@ class ConsoleBrowserTest {
         assertThat(browser.driver.switchTo().activeElement().getText()).isEqualTo("Cancel");
         browser.driver.executeCdpCommand(
                 "Input.dispatchKeyEvent",
-                Map.of("type", "keyDown", "key", "Enter", "text", "\r", "windowsVirtualKeyCode", 13, "autoRepeat", true));
+                Map.of(
+                        "type",
+                        "keyDown",
+                        "key",
+                        "Enter",
+                        "text",
+                        "\r",
+                        "windowsVirtualKeyCode",
+                        13,
+                        "autoRepeat",
+                        true));
         browser.findElement("#block").sendKeys(Keys.ENTER);
         browser.waitUntilIdle();
         assertThat(server.service.operations.lastRemoval.isDryRun()).isTrue();

@@ -30,6 +30,8 @@ final class Placeholders {
             optional[null], optional(null), optional[none], optional(none), optional(nil), some(null), some(none)
             1.#inf, -1.#inf, na_integer_, na_real_, pd.nat, numpy.nan, np.float64(nan)
             \\N, \\\\N, missing, np.nan, pd.na, na_character_, __hive_default_partition__, 0000-00-00, 0000-00-00 00:00:00
+            __debezium_unavailable_value, X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==, X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ
+            5f5f646562657a69756d5f756e617661696c61626c655f76616c7565, np.float32(nan), np.float16(nan)
             #n/a, #n/a n/a, #na, #null!, #ref!, #value!, #div/0!, #name?, #num!, #spill!, #calc!, #error!, (blank), (empty)
             #n/d, #nv, #n/b, #yok, #saknas!, #i/t, #puuttuu!, #hiányzik, #není_k_dispozici, #н/д
             #wert!, #bezug!, #zahl!, #valeur!, #nom?, #nombre!, #nul!, #valor!, #nome?, #núm!, #nulo!, #valore!, #rif!

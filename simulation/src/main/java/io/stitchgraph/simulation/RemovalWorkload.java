@@ -166,7 +166,9 @@ final class RemovalWorkload {
         }
         if (drawChance(random, 0.2)) {
             long fromVersion = client.getVersions().drawReadableVersion(random);
-            return Selection.selectVersions(fromVersion, fromVersion + drawLogUniform(random, 1, 300) - 1);
+            long toVersion = fromVersion + drawLogUniform(random, 1, 300) - 1;
+            // The cluster refuses a bound between 1 and its first version.
+            return Selection.selectVersions(fromVersion, fromVersion == 0 ? Math.min(toVersion, 1) : toVersion);
         }
         if (random.nextBoolean()) {
             return Selection.selectEdges(drawList(60, this::drawEdge));

@@ -386,10 +386,11 @@ public final class ImportCommand implements Callable<Integer> {
                     writer,
                     resumableWriter == null ? 0 : resumableWriter.getEarlierBlockedCount(),
                     () -> createUndoAdvice(sink)
-                            .printForVersions(
-                                    startVersion + 1,
-                                    writer.getEdgeVersion(),
-                                    resumableWriter != null && resumableWriter.getSkippedCount() > 0));
+                            .printForWrites(
+                                    writer,
+                                    startVersion,
+                                    resumableWriter != null && resumableWriter.getSkippedCount() > 0,
+                                    UndoAdvice.listInputArguments(command, files)));
             return sink;
         }
     }

@@ -1,6 +1,16 @@
 package io.stitchgraph.cli.importer;
 
+import io.stitchgraph.cli.ConnectionOptions;
+import io.stitchgraph.importer.file.InputFiles;
+import io.stitchgraph.importer.write.ClusterWriter;
 import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 
 /** Prints the command that removes the edges that an import has added, and what else it matches or leaves. */
 record UndoAdvice(String connectionArguments, boolean hasBans, PrintWriter writer) {
@@ -11,19 +21,61 @@ record UndoAdvice(String connectionArguments, boolean hasBans, PrintWriter write
                         + " that no other write has stored");
     }
 
-    /** @param isResumed true if an earlier run has written some of the edges */
-    void printForVersions(long fromVersion, long toVersion, boolean isResumed) {
-        if (fromVersion <= toVersion) {
-            printCommand(
-                    "versions " + fromVersion + " " + toVersion,
-                    "it removes every edge that was new in these versions, also those of other writers"
-                            + (isResumed ? ", but not those of the earlier runs" : ""));
+    /**
+     * Prints a range of versions only if that has no edge of another writer.
+     *
+     * @param isResumed true if an earlier run has written some of the edges
+     * @param inputArguments the input's options and files
+     */
+    void printForWrites(ClusterWriter edgeWriter, long startVersion, boolean isResumed, List<String> inputArguments) {
+        if (edgeWriter.getEdgeVersion() <= startVersion) {
+            return;
         }
+        if (edgeWriter.wasOnlyWriter(startVersion)) {
+            printCommand(
+                    "versions " + (startVersion + 1) + " " + edgeWriter.getEdgeVersion(),
+                    "it removes the edges that this run has added"
+                            + (isResumed ? ", but not those of the earlier runs" : ""));
+        } else {
+            printCommand(
+                    inputArguments.stream()
+                            .map(ConnectionOptions::quoteArgument)
+                            .collect(Collectors.joining(" ", "edges ", "")),
+                    "its versions may have edges of other writers, so this reads the same input again and removes all of"
+                            + " its edges, also those that were stored before");
+        }
+    }
+
+    /** Returns the arguments with which another command reads files as command does. */
+    static List<String> listInputArguments(CommandSpec command, List<String> files) {
+        List<String> arguments = new ArrayList<>();
+        for (OptionSpec option :
+                Objects.requireNonNull(command.mixins().get("input")).options()) {
+            if (!command.commandLine().getParseResult().hasMatchedOption(option)) {
+                continue;
+            }
+            String name = option.longestName();
+            if (option.typeInfo().isBoolean()) {
+                if (Boolean.TRUE.equals(option.getValue())) {
+                    arguments.add(name);
+                } else if (option.negatable()) {
+                    arguments.add(command.negatableOptionTransformer().makeNegative(name, command));
+                }
+            } else {
+                option.originalStringValues().forEach(value -> arguments.addAll(List.of(name, value)));
+            }
+        }
+        files.forEach(file -> arguments.add(
+                file.equals(InputFiles.STANDARD_INPUT)
+                        ? file
+                        : Path.of(file).toAbsolutePath().toString()));
+        return arguments;
     }
 
     /** The lines are comments, so that standard error stays a ban list that can be imported. */
     private void printCommand(String selector, String effect) {
         writer.println("# an administrator can undo this import; " + effect + (hasBans ? "; the bans stay:" : ":"));
-        writer.println("# stitchgraph remove " + selector + " --isolated-nodes " + connectionArguments);
+        writer.println("# stitchgraph remove " + selector.replaceAll("\\p{Cc}", "?") + " --isolated-nodes "
+                + connectionArguments);
     }
 }

@@ -5,9 +5,12 @@ import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.BanResult;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.UnknownOutcomeException;
+import io.stitchgraph.importer.write.NodeStates;
 import io.stitchgraph.platform.TerminalText;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,8 +72,11 @@ public abstract sealed class BanCommand implements Callable<Integer> {
         List<String> distinctNodes = nodes.stream().distinct().toList();
         long usedVersion;
         BanResult result;
-        try (StitchgraphClient client = connection.createClient()) {
+        Set<String> unmatchedNodes;
+        // An unban may name a placeholder, and so may the read before it.
+        try (var client = new StitchgraphClient(connection.createClientOptions().setAllowPlaceholders(!banned))) {
             usedVersion = basedOnVersion == null ? client.readVersion() : basedOnVersion.resolveVersion(client);
+            unmatchedNodes = findUnmatchedNodes(client, distinctNodes);
             try {
                 result = client.changeBans(
                         distinctNodes,
@@ -84,6 +90,7 @@ public abstract sealed class BanCommand implements Callable<Integer> {
             }
         }
         List<String> skippedNodes = result.skippedNodes();
+        skippedNodes.forEach(unmatchedNodes::remove);
         if (output.isJson()) {
             output.printObject(json -> {
                 json.writeNumberField("version", result.version());
@@ -93,12 +100,18 @@ public abstract sealed class BanCommand implements Callable<Integer> {
             });
         } else {
             output.printLine((banned ? "banned " : "unbanned ")
-                    + TerminalText.formatCount(distinctNodes.size() - skippedNodes.size(), "node")
+                    + TerminalText.formatCount(
+                            distinctNodes.size() - skippedNodes.size() - (banned ? 0 : unmatchedNodes.size()), "node")
                     + " (version " + result.version() + ")"
                     + (banned ? "" : ", based on version " + usedVersion));
             skippedNodes.forEach(node -> output.printLine("skipped " + TerminalText.escapeText(node)));
         }
         output.flush();
+        for (String node : unmatchedNodes) {
+            output.printNote(TerminalText.escapeText(node)
+                    + (banned ? " did not exist, so the ban has created it" : " was not banned")
+                    + "; check its spelling");
+        }
         if (skippedNodes.isEmpty()) {
             return 0;
         }
@@ -115,5 +128,15 @@ public abstract sealed class BanCommand implements Callable<Integer> {
                         + (banned ? "unban" : "ban") + "; run the command again"
                         + (basedOnVersion == null ? "" : " without --based-on-version") + " to override it");
         return 1;
+    }
+
+    /** Returns the nodes that a ban would create, or that have no ban to lift. An unban skips a node that is banned later. */
+    private Set<String> findUnmatchedNodes(StitchgraphClient client, List<String> distinctNodes) {
+        if (banned) {
+            return new LinkedHashSet<>(NodeStates.findAbsentNodes(client, distinctNodes));
+        }
+        Set<String> unmatchedNodes = new LinkedHashSet<>(distinctNodes);
+        NodeStates.findBannedNodes(client, distinctNodes).forEach(unmatchedNodes::remove);
+        return unmatchedNodes;
     }
 }

@@ -1,7 +1,9 @@
 package io.stitchgraph.cli.query;
 
 import static io.stitchgraph.platform.TerminalText.formatCount;
+import static io.stitchgraph.platform.TerminalText.formatNumber;
 
+import io.stitchgraph.client.Component;
 import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.Removal;
 import io.stitchgraph.client.StitchgraphClient;
@@ -50,18 +52,20 @@ public final class EraseCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Removal removal = Removal.ofNodes(nodes, /* blocks= */ true);
+        List<String> distinctNodes = nodes.stream().distinct().toList();
+        Removal removal = Removal.ofNodes(distinctNodes, /* blocks= */ true);
         try (StitchgraphClient client = runner.createClient()) {
             if (purgesNow) {
                 runner.confirmEndOfHistory(client.getStatus().oldestVersion(), "now", "nothing was erased");
             }
             OperationStatus removed = runner.awaitOperation(client, client.startRemoval(removal));
             long version = Objects.requireNonNull(removed.version());
+            List<Component> states = RemovedNodes.reportStates(client, distinctNodes, version, runner::printNote);
             runner.printResult(
                     removed,
-                    "removed and blocked %s, with %s (version %d)"
+                    "%s, with %s (version %d)"
                             .formatted(
-                                    formatCount(nodes.stream().distinct().count(), "node"),
+                                    describeNodes(distinctNodes.size(), states),
                                     formatCount(removed.counts().getOrDefault("removedEdgeCount", 0L), "edge"),
                                     version));
             if (purgesNow) {
@@ -82,6 +86,14 @@ public final class EraseCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    private static String describeNodes(int blockedCount, List<Component> states) {
+        long removedCount = states.stream().filter(Component::exists).count();
+        String blocked = "blocked " + formatCount(blockedCount, "node");
+        return removedCount == blockedCount
+                ? "removed and " + blocked
+                : blocked + " and removed " + (states.isEmpty() ? "those that existed" : formatNumber(removedCount));
     }
 
     /** Waits for the open bulk loads, and returns the last load's version, or 0. A load that has uploaded a key keeps it up to its own version. */

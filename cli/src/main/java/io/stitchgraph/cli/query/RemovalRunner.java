@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Mixin;
@@ -82,6 +83,9 @@ final class RemovalRunner {
             }
             var sink = new RecordSink(input, edgeConsumer, new PrintWriter(Writer.nullWriter()), 0);
             InputReader.readInputs(inputFiles, input, sink);
+            if (sink.getMissingCellCount() > 0) {
+                printNote("skipped " + formatCount(sink.getMissingCellCount(), "missing value"));
+            }
             return sink;
         }
     }
@@ -89,12 +93,14 @@ final class RemovalRunner {
     /** describeInput returns the first lines of the preview. */
     void runRemovals(List<Removal> selections, Function<StitchgraphClient, List<String>> describeInput)
             throws IOException {
-        runRemovals(_ -> selections, describeInput);
+        runRemovals(_ -> selections, describeInput, (_, _) -> {});
     }
 
+    /** reportRemovals gets the finished operation of each selection, unless this is a dry run. */
     void runRemovals(
             Function<StitchgraphClient, List<Removal>> selectRemovals,
-            Function<StitchgraphClient, List<String>> describeInput)
+            Function<StitchgraphClient, List<String>> describeInput,
+            BiConsumer<StitchgraphClient, List<OperationStatus>> reportRemovals)
             throws IOException {
         try (var client = new StitchgraphClient(connection
                 .createClientOptions(connection.discoverUrls(connection.createClientOptions()))
@@ -116,14 +122,14 @@ final class RemovalRunner {
                 output.printNote(describeResult("would remove", previews));
                 Confirmation.requireYes(command, "Remove?", "nothing was removed");
             }
-            printResult("removed", runOperations(client, removals, true));
+            List<OperationStatus> operations = runOperations(client, removals, true);
+            printResult("removed", operations);
+            reportRemovals.accept(client, operations);
         }
     }
 
-    void printNoteIfRemoved(String note) {
-        if (!isDryRun) {
-            output.printNote(note);
-        }
+    void printNote(String note) {
+        output.printNote(note);
     }
 
     /** After a failure it starts no further removal, and throws once the started ones have ended. */

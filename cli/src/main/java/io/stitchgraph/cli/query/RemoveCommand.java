@@ -6,6 +6,7 @@ import static io.stitchgraph.platform.TerminalText.formatNumber;
 
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.Removal;
 import io.stitchgraph.client.StitchgraphClient;
@@ -18,6 +19,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -71,6 +73,10 @@ public final class RemoveCommand {
             if (edges.isEmpty()) {
                 throw new IllegalArgumentException("the input has no edge");
             }
+            int ignoredCount = sink.getBans().selectNodes(_ -> true).size();
+            if (ignoredCount > 0) {
+                runner.printNote("ignored the ban state of " + formatCount(ignoredCount, "node") + " in the input");
+            }
             runner.runRemovals(
                     splitItems(edges, Removal::ofEdges),
                     _ -> describeItems(
@@ -114,17 +120,36 @@ public final class RemoveCommand {
                 RecordSink sink = runner.readFiles(files, input, _ -> {
                     throw new IOException("a list of nodes must have no edge");
                 });
+                List<String> unbannedNodes = sink.getBans().selectNodes(state -> !state.banned());
+                if (!unbannedNodes.isEmpty()) {
+                    throw new IOException(
+                            ("the list has %s with the ban state false, such as %s, and nothing was removed; pass"
+                                            + " --banned-column '' to remove every node of the list, or delete those rows")
+                                    .formatted(
+                                            formatCount(unbannedNodes.size(), "node"),
+                                            escapeText(unbannedNodes.getFirst())));
+                }
                 nodes.addAll(sink.getBans().getBannedNodes());
             }
             if (nodes.isEmpty()) {
                 throw runner.createUsageError("name at least one NODE, or a --file with one");
             }
             runner.runRemovals(
-                    splitItems(nodes, batch -> Removal.ofNodes(batch, blocks)), client -> describeNodes(client, nodes));
-            if (blocks) {
-                runner.printNoteIfRemoved("blocked " + formatCount(nodes.size(), "node"));
-            }
+                    _ -> splitItems(nodes, batch -> Removal.ofNodes(batch, blocks)),
+                    client -> describeNodes(client, nodes),
+                    (client, operations) -> reportNodes(client, nodes, operations));
             return 0;
+        }
+
+        private void reportNodes(StitchgraphClient client, Set<String> nodes, List<OperationStatus> operations) {
+            List<List<String>> batches = splitItems(nodes, batch -> batch);
+            for (int index = 0; index < batches.size(); index++) {
+                long version = Objects.requireNonNull(operations.get(index).version());
+                RemovedNodes.reportStates(client, batches.get(index), version, runner::printNote);
+            }
+            if (blocks) {
+                runner.printNote("blocked " + formatCount(nodes.size(), "node"));
+            }
         }
 
         private List<String> describeNodes(StitchgraphClient client, Set<String> nodes) {
@@ -202,10 +227,15 @@ public final class RemoveCommand {
         @Override
         public Integer call() throws IOException {
             runner.runRemovals(
-                    client -> List.of(Removal.ofVersions(
-                            fromVersion.resolveFirstVersion(client), toVersion.resolveVersion(client))),
+                    client -> {
+                        long firstVersion = fromVersion.resolveFirstVersion(client);
+                        long lastVersion = toVersion.resolveVersion(client);
+                        runner.printNote("the range is from version " + firstVersion + " to version " + lastVersion);
+                        return List.of(Removal.ofVersions(firstVersion, lastVersion));
+                    },
                     _ -> List.of(
-                            "a range matches the new edges of every writer, also those that were written again later"));
+                            "a range matches the new edges of every writer, also those that were written again later"),
+                    (_, _) -> {});
             return 0;
         }
     }

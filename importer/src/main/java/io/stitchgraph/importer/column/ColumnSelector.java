@@ -91,7 +91,7 @@ public final class ColumnSelector {
                 ? 0
                 : findColumn("--node-column", options.nodeColumn, name -> ColumnNames.hasName(name, "node"));
         if (nodeIndex == NONE) {
-            throw table.createError("the file does not state which column holds the nodes to ban; the columns are "
+            throw table.createError("the file does not state which column holds the nodes; the columns are "
                     + table.describeColumns() + "; pass --node-column COLUMN");
         }
         return new ColumnMapping(

@@ -16,6 +16,7 @@ import io.stitchgraph.importer.column.TableSample;
 import io.stitchgraph.importer.file.InputException;
 import io.stitchgraph.importer.record.ExportSummary;
 import io.stitchgraph.importer.record.RecordSink;
+import io.stitchgraph.mapping.ChangeEvents;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.time.Instant;
@@ -237,7 +238,13 @@ public final class JsonLinesParser {
         return strippedLine.isEmpty() || strippedLine.startsWith("#") || strippedLine.startsWith("//");
     }
 
-    /** Returns the syntax error, or null. */
+    /** Returns true if the field name, whose value is the current token of json, marks the line as a deleted row. */
+    static boolean isDeletion(String name, JsonParser json) throws IOException {
+        return ChangeEvents.DELETION_FIELDS.contains(name.toLowerCase(Locale.ROOT))
+                && ChangeEvents.isDeletion(json.getText());
+    }
+
+    /** Returns why the line is no record, or null. */
     private @Nullable String readFields(String line) throws IOException {
         tokens.clear();
         texts.clear();
@@ -249,6 +256,9 @@ public final class JsonLinesParser {
             for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
                 Field field = fieldsByName.get(name.toLowerCase(Locale.ROOT));
                 JsonToken token = json.nextToken();
+                if (field == null && isDeletion(name, json)) {
+                    return ChangeEvents.describeDeletion(name);
+                }
                 if (token == JsonToken.VALUE_NUMBER_FLOAT && json.isNaN()) {
                     token = JsonToken.VALUE_NULL;
                 }
@@ -517,7 +527,9 @@ public final class JsonLinesParser {
     }
 
     private @Nullable String getNoteText(Field field) {
-        return tokens.get(field) == JsonToken.VALUE_NULL ? null : BanOptions.normalizeText(texts.get(field));
+        return tokens.get(field) == JsonToken.VALUE_NULL
+                ? null
+                : BanOptions.normalizeText(ChangeEvents.findAvailableText(texts.get(field)));
     }
 
     private String describeInvalidField(Field field) {

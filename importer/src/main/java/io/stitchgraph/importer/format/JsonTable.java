@@ -11,6 +11,7 @@ import io.stitchgraph.importer.column.TableSample;
 import io.stitchgraph.importer.file.InputException;
 import io.stitchgraph.importer.record.RowMapper;
 import io.stitchgraph.importer.record.Table;
+import io.stitchgraph.mapping.ChangeEvents;
 import io.stitchgraph.mapping.KeyColumn;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -141,6 +142,9 @@ public final class JsonTable implements Table {
 
                 Integer index = indexesByName.get(key);
                 JsonToken token = json.nextToken();
+                if (index == null && JsonLinesParser.isDeletion(name, json)) { // The first lines lack this field.
+                    throw new InputException(lineNumber, ChangeEvents.describeDeletion(name));
+                }
                 if (index != null && token != JsonToken.VALUE_NULL && !json.isNaN()) {
                     while (cells.size() <= index) {
                         cells.add("");

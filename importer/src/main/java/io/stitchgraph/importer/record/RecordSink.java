@@ -8,6 +8,7 @@ import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.file.InputException;
 import io.stitchgraph.importer.file.InputFailure;
 import io.stitchgraph.keys.KeyValidator;
+import io.stitchgraph.mapping.ChangeEvents;
 import io.stitchgraph.mapping.KeySpelling;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -137,7 +138,7 @@ public final class RecordSink {
     @Nullable
     Edge findValidEdge(String source, String target, @Nullable String rawType) {
         String type = Objects.requireNonNullElse(rawType, Edge.DEFAULT_TYPE);
-        return isValidKey(source) && isValidKey(target) && KeyValidator.findTypeError(type) == null
+        return isValidKey(source) && isValidKey(target) && ChangeEvents.findTypeError(type) == null
                 ? new Edge(source, target, type)
                 : null;
     }
@@ -274,7 +275,11 @@ public final class RecordSink {
 
     /** Most rows have the type of the row before. */
     private boolean checkType(long lineNumber, String type) throws InputException {
-        if (!type.equals(lastValidType) && !checkValue(lineNumber, "type", type, KeyValidator.findTypeError(type))) {
+        if (type.equals(lastValidType)) {
+            return true;
+        }
+        String error = exports.isInsideFile() ? KeyValidator.findTypeError(type) : ChangeEvents.findTypeError(type);
+        if (!checkValue(lineNumber, "type", type, error)) {
             return false;
         }
         lastValidType = type;

@@ -12,15 +12,20 @@ import io.stitchgraph.importer.column.Row;
 import io.stitchgraph.importer.column.TableSample;
 import io.stitchgraph.importer.file.InputException;
 import io.stitchgraph.mapping.BooleanCells;
+import io.stitchgraph.mapping.ChangeEvents;
 import io.stitchgraph.mapping.KeyColumn;
 import io.stitchgraph.mapping.RowLinker;
 import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of a table into edges or ban changes. */
 public final class RowMapper {
     private final ColumnMapping mapping;
     private final KeyColumn[] keys;
+    private final TableSample table;
+    private final List<Integer> deletionIndexes;
     private final IdSpaces.RowCheck idCheck;
     private final ColumnRules columnRules;
     private final InputOptions options;
@@ -33,6 +38,9 @@ public final class RowMapper {
             InputOptions options,
             RecordSink sink) {
         this.columnRules = new ColumnRules(table, mapping, options);
+        this.table = table;
+        this.deletionIndexes =
+                table.findColumns(name -> ChangeEvents.DELETION_FIELDS.contains(name.toLowerCase(Locale.ROOT)));
         this.idCheck = idCheck;
         this.mapping = mapping;
         this.keys = mapping.keys().toArray(KeyColumn[]::new);
@@ -45,7 +53,10 @@ public final class RowMapper {
     }
 
     public boolean readsColumn(int index) {
-        return mapping.usesColumn(index) || idCheck.readsColumn(index) || columnRules.readsEveryColumn();
+        return mapping.usesColumn(index)
+                || deletionIndexes.contains(index)
+                || idCheck.readsColumn(index)
+                || columnRules.readsEveryColumn();
     }
 
     /** Returns the one edge of row if the rules for keys and types accept it, and otherwise null. Thread-safe. */
@@ -61,6 +72,12 @@ public final class RowMapper {
 
     /** validEdge is null, or the result of {@link #findValidEdge}. */
     public void acceptRow(Row row, @Nullable Edge validEdge) throws IOException {
+        for (int index : deletionIndexes) {
+            if (ChangeEvents.isDeletion(row.getField(index))) {
+                rejectRow(row, ChangeEvents.describeDeletion(table.getName(index)));
+                return;
+            }
+        }
         idCheck.checkRow(row);
         columnRules.addRow(row);
         if (validEdge != null) {
@@ -148,10 +165,10 @@ public final class RowMapper {
 
     /** The first lines of JSON Lines may lack the field defaultName, which then has no column. */
     private static @Nullable String getNoteText(Row row, int index, @Nullable String option, String defaultName) {
-        if (index != ColumnMapping.NONE) {
-            return BanOptions.normalizeText(row.getField(index));
-        }
-        return option == null ? BanOptions.normalizeText(row.otherFields().get(defaultName)) : null;
+        String text = index != ColumnMapping.NONE
+                ? row.getField(index)
+                : option == null ? row.otherFields().get(defaultName) : null;
+        return BanOptions.normalizeText(ChangeEvents.findAvailableText(text));
     }
 
     private static String getKey(Row row, KeyColumn column) {

@@ -44,6 +44,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     private final BanWriter banWriter;
     private final InputOptions inputOptions;
     private final PrintWriter errorWriter;
+    private final ImportedEdges importedEdges = new ImportedEdges();
     private EdgeWriter writer;
 
     /** The edges that the other writer had sent before writer took over. */
@@ -108,6 +109,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
             writer = nextWriter;
         }
         writer.write(edge);
+        importedEdges.addEdge(edge);
     }
 
     public void flush() {
@@ -245,6 +247,11 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     /** Returns the last version with which edges were acknowledged, or 0. */
     public long getEdgeVersion() {
         return edgeVersion;
+    }
+
+    /** Returns true only if no other writer has added an edge after startVersion, up to {@link #getEdgeVersion}. Call it once. */
+    public boolean wasOnlyWriter(long startVersion) {
+        return importedEdges.containsAllNewEdges(client, startVersion, edgeVersion);
     }
 
     @Override

@@ -22,6 +22,7 @@ import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.read.ComponentReads;
 import io.stitchgraph.protocol.gateway.read.ImportCalls;
+import io.stitchgraph.protocol.gateway.read.RangeReads;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.gateway.read.TimeReads;
 import io.stitchgraph.protocol.message.GroupRequest;
@@ -185,8 +186,13 @@ public final class OperationCalls implements OperationService, RootCaller {
         switch (request.selector()) {
             case RemovalRequest.Edges(List<Edge> edges) -> start.accept(new RemovalRule.Edges(edges));
             case RemovalRequest.Nodes nodes -> start.accept(new RemovalRule.Nodes(nodes.keys()));
-            case RemovalRequest.Versions(long fromVersion, long toVersion) ->
-                start.accept(new RemovalRule.VersionRange(fromVersion, toVersion));
+            case RemovalRequest.Versions range -> {
+                Callback<Long> onValid = forwardFailure(
+                        callback,
+                        _ -> start.accept(new RemovalRule.VersionRange(range.fromVersion(), range.toVersion())));
+                admission.startRequest(
+                        RangeReads.createBoundsCheck(services, range, onValid), 1, MAX_CALL_COUNT, timeoutMillis);
+            }
             case RemovalRequest.LastSeenBefore(long epochMillis) -> {
                 // A retry may find a later period for the same time.
                 long requestHash =
