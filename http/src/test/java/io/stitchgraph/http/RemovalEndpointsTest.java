@@ -2,6 +2,7 @@ package io.stitchgraph.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stitchgraph.protocol.api.RemovalRequest;
@@ -28,6 +29,29 @@ class RemovalEndpointsTest {
     @BeforeEach
     void connect() throws IOException {
         client = server.connect();
+    }
+
+    @Test
+    void needsAdminRoleToAddBlocks() throws IOException {
+        String body = "{'secret':'%s','blocks':['%s']}".formatted("1".repeat(32), "2".repeat(32));
+
+        server.connect().post("/v1/restore/add-blocks", body, WRITER).assertError(403, "PERMISSION_DENIED");
+
+        assertThat(client.post("/v1/restore/add-blocks", body, ADMIN).status()).isEqualTo(202);
+    }
+
+    @Test
+    void refusesIncrementWhoseUnblocksArePurged() throws IOException {
+        List<byte[]> keys = List.of("junk".getBytes(UTF_8));
+        BlockList blocks = BlockList.EMPTY.withChange(1, BlockList.EMPTY.createBlock(keys, new Random(1)));
+        server.service.operations.blocks =
+                blocks.withChange(2, blocks.createUnblock(keys)).withRetention(2, 3);
+        for (int index = 0; index < 3; index++) {
+            client.post("/v1/edges", "{'edges':[{'source':'a','target':'b%d'}]}".formatted(index), WRITER);
+        }
+
+        assertThat(client.get("/v1/export?afterVersion=2", ADMIN).status()).isEqualTo(200);
+        assertThatThrownBy(() -> client.get("/v1/export?afterVersion=1", ADMIN)).isInstanceOf(IOException.class);
     }
 
     @Test

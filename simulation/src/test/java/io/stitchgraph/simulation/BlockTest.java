@@ -24,6 +24,8 @@ import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.api.SearchLimits;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
+import io.stitchgraph.protocol.message.CallRequest;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
@@ -47,7 +49,7 @@ class BlockTest {
     private static final long TIMEOUT_MILLIS = 10_000;
     private static final String JUNK = "address:junk";
 
-    private final ScriptedCluster script = new ScriptedCluster(1, 6, 3, 25, 1 << 16);
+    private ScriptedCluster script = new ScriptedCluster(1, 6, 3, 25, 1 << 16);
     private int requestCount;
 
     @Test
@@ -189,6 +191,66 @@ class BlockTest {
     }
 
     @Test
+    void loadSkipsNodeThatIsBlockedAfterItHasComparedItsKeys() {
+        boolean[] isCatchingUp = {false};
+        script.cluster.getNetwork().setFilter((_, _, frame) -> {
+            boolean isPause = ScriptedRemovals.containsMessage(
+                    frame,
+                    message ->
+                            message instanceof CallRequest call && call.groupRequest() instanceof StageRequest.Pause);
+            isCatchingUp[0] |= isPause;
+            return !isPause;
+        });
+        String id = startLoad(List.of(createEdge("account:1", "card:1"), createEdge("account:1", JUNK)), () -> {});
+        script.cluster.waitUntil("the load catches up", Duration.ofSeconds(10), () -> isCatchingUp[0]);
+
+        blockKeys(List.of(JUNK));
+        script.cluster.getNetwork().setFilter((_, _, _) -> true);
+
+        assertThat(waitForLoad(id).state()).isEqualTo(OperationRecord.State.DONE);
+        assertThat(readSizes("account:1", JUNK)).containsExactly(2L, 0L);
+    }
+
+    /** One server misses the unblock and the retention, and another only the retention. */
+    @Test
+    void retentionPurgesEndedBlocksOnEveryServer() {
+        blockKeys(List.of(JUNK, "card:junk"));
+        int serverId = script.findServerOutside(ScriptedCluster.ROOT);
+        script.runFor(Duration.ofSeconds(1));
+        script.cluster.getNetwork().isolateServer(serverId);
+        Retainer retainer = startRetention(unblockKey("first", JUNK).result().version());
+        script.runFor(Duration.ofSeconds(1));
+        script.cluster.getNetwork().healPartitions();
+        script.cluster.waitUntil("the retention is done", ScriptedRemovals.TIMEOUT, retainer::isDone);
+
+        checkPurgedBlocks();
+        script.cluster.getServerIds().forEach(id -> script.getServer(id).losePower());
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+        script.cluster.waitUntilReady();
+        checkPurgedBlocks();
+        for (int id : script.cluster.getServerIds()) {
+            assertThat(waitFor(sendEdges(
+                                    id, List.of(createEdge("account:1", JUNK), createEdge("account:1", "card:junk"))))
+                            .skippedEdges())
+                    .containsExactly(1);
+        }
+    }
+
+    @Test
+    void purgesEndedBlocksOnlyAfterTheFinalization() {
+        script = ScriptedCluster.createBeforeFinalization(1, 3, 3);
+        blockKeys(List.of(JUNK, "card:junk"));
+        long version = unblockKey("first", JUNK).result().version();
+        script.cluster.waitUntil("the retention is done", ScriptedRemovals.TIMEOUT, startRetention(version)::isDone);
+        assertThat(countStoredHashes(0)).isEqualTo(3);
+
+        script.finalizeUpgrade();
+        script.cluster.waitUntil("the retention is done", ScriptedRemovals.TIMEOUT, startRetention(version)::isDone);
+
+        checkPurgedBlocks();
+    }
+
+    @Test
     void keepsManyBlocksThroughCheckpointsAndPowerLoss() {
         for (int part = 0; part < 3; part++) {
             blockKeys(IntStream.range(5000 * part, 5000 * (part + 1))
@@ -298,7 +360,38 @@ class BlockTest {
                 .containsExactly("ip:old 1200 300", JUNK + " 150 150");
     }
 
+    private Retainer startRetention(long oldestVersion) {
+        return new Retainer(
+                script.cluster,
+                script.client,
+                new SplittableRandom(1),
+                "retention" + requestCount++,
+                oldestVersion,
+                () -> true);
+    }
+
+    private void checkPurgedBlocks() {
+        assertThat(script.cluster.getServerIds()).allMatch(serverId -> countStoredHashes(serverId) == 1);
+    }
+
+    private int countStoredHashes(int serverId) {
+        long version = script.client
+                .retryCall(() -> script.sendFreshRead(serverId, JUNK))
+                .stamp()
+                .version();
+        BlockList list = waitFor(send(
+                serverId,
+                (service, callback) -> service.getOperations().readBlocks(version, TIMEOUT_MILLIS, callback)));
+        return list.getEntries().stream()
+                .mapToInt(entry -> entry.change().countHashes())
+                .sum();
+    }
+
     private OperationRecord loadEdges(List<Edge> edges, Runnable afterUpload) {
+        return waitForLoad(startLoad(edges, afterUpload));
+    }
+
+    private String startLoad(List<Edge> edges, Runnable afterUpload) {
         String name = "load" + requestCount++;
         String id = this.<OperationStatus>callOperations((operations, callback) ->
                         operations.startLoad(name, 1, LoadPart.createUnfinished(1, 1, 0, 0), TIMEOUT_MILLIS, callback))
@@ -309,6 +402,10 @@ class BlockTest {
         afterUpload.run();
         this.<Optional<OperationStatus>>callOperations((operations, callback) ->
                 operations.finishPart(id, new PartEnd(1, edges.size(), receipts), TIMEOUT_MILLIS, callback));
+        return id;
+    }
+
+    private OperationRecord waitForLoad(String id) {
         script.runFor(Duration.ofSeconds(10));
         return this.<Optional<OperationStatus>>callOperations(
                         (operations, callback) -> operations.getOperation(id, TIMEOUT_MILLIS, callback))

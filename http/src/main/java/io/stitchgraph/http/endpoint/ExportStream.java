@@ -170,16 +170,25 @@ final class ExportStream {
         }
         exchange.<BlockList>callService(
                 callback -> service.getOperations().readBlocks(version, timeoutMillis, callback),
-                blocks -> exchange.compute(
-                        blocks.getVersion() > afterVersion,
-                        () -> List.of(
-                                blocks.findChange(afterVersion, version, true),
-                                blocks.findChange(afterVersion, version, false)),
-                        changes -> sendBlocks(
-                                "block",
-                                changes.getFirst().groups(),
-                                0,
-                                () -> sendBlocks("unblock", changes.getLast().groups(), 0, onSent))));
+                blocks -> sendBlockChanges(blocks, afterVersion, onSent));
+    }
+
+    private void sendBlockChanges(BlockList blocks, long afterVersion, Runnable onSent) {
+        if ((afterVersion == 0 ? version : afterVersion) < blocks.getPurgedVersion()) {
+            exchange.fail(new ApiException(
+                    ApiError.VERSION_EXPIRED, "retention has deleted the blocks of a version that this export reads"));
+            return;
+        }
+        exchange.compute(
+                blocks.getVersion() > afterVersion,
+                () -> List.of(
+                        blocks.findChange(afterVersion, version, true),
+                        blocks.findChange(afterVersion, version, false)),
+                changes -> sendBlocks(
+                        "block",
+                        changes.getFirst().groups(),
+                        0,
+                        () -> sendBlocks("unblock", changes.getLast().groups(), 0, onSent)));
     }
 
     /** Sends the hashes of groups from startIndex in the first one, each in a field with name. */

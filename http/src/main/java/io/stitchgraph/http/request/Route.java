@@ -47,7 +47,7 @@ public enum Route {
     CANCEL_OPERATION("POST", "/v1/operations/cancel", Role.WRITE),
     BEGIN_RESTORE("POST", "/v1/restore/begin", Role.WRITE),
     READ_RESTORE_BANS("POST", "/v1/restore/read-bans", Role.WRITE),
-    ADD_RESTORE_BLOCKS("POST", "/v1/restore/add-blocks", Role.WRITE),
+    ADD_RESTORE_BLOCKS("POST", "/v1/restore/add-blocks", Role.ADMIN),
     FINISH_RESTORE_FILES("POST", "/v1/restore/finish-files", Role.WRITE),
     END_RESTORE("DELETE", "/v1/admin/restore", Role.ADMIN),
     IMPORT_STATE("GET", "/v1/replication", Role.READ),

@@ -65,6 +65,11 @@ public final class ExportBlocks {
                             comparedVersion));
                     batch.forEach(hashes::remove);
                 } catch (StitchgraphException failure) {
+                    if (failure.getCode() == ErrorCode.PERMISSION_DENIED) {
+                        throw new IllegalArgumentException(
+                                "the export has blocks, which need the admin token; run the command again with that token",
+                                failure);
+                    }
                     if (failure.getCode() != ErrorCode.FAILED_PRECONDITION
                             || !String.valueOf(failure.getMessage()).contains("basedOnVersion=")) {
                         throw failure;

@@ -66,6 +66,24 @@ public final class BlockGroup {
         return index < getCount() && getHash(index).equals(hash);
     }
 
+    /** Returns the hashes of this group whose presence in other equals isPresent. */
+    BlockGroup selectHashes(BlockGroup other, boolean isPresent) {
+        return new BlockGroup(
+                secret,
+                IntStream.range(0, getCount())
+                        .filter(index -> other.containsHash(getHash(index)) == isPresent)
+                        .flatMap(index -> IntStream.of(2 * index, 2 * index + 1))
+                        .mapToLong(index -> halves[index])
+                        .toArray());
+    }
+
+    /** Returns groups of up to maxCount hashes that together equal this one. */
+    Stream<BlockGroup> splitHashes(int maxCount) {
+        return IntStream.iterate(0, start -> start < halves.length, start -> start + 2 * maxCount)
+                .mapToObj(start -> new BlockGroup(
+                        secret, Arrays.copyOfRange(halves, start, Math.min(halves.length, start + 2 * maxCount))));
+    }
+
     /** states has true for each hash that the result must contain, and false for each that it must lack. */
     BlockGroup withStates(SortedMap<BlockHash, Boolean> states) {
         var result = new LongArrayList(halves.length + 2 * states.size());

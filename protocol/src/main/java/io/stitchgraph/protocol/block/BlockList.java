@@ -4,6 +4,7 @@ import io.stitchgraph.core.block.BlockHash;
 import io.stitchgraph.core.block.BlockHasher;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,11 +21,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that no write may name, as keyed hashes, with their history. It is part of the root's replicated state, and
+ * The keys that no write may name, as keyed hashes, with their history since {@link #getPurgedVersion}. It is part of the root's replicated state, and
  * every server has a copy. Immutable. journal/blocks.md has the design.
  */
 public final class BlockList {
-    public static final BlockList EMPTY = new BlockList(List.of(), List.of());
+    public static final BlockList EMPTY = new BlockList(List.of(), List.of(), 0);
 
     /** Bounds the memory of every server, and the size of the root's checkpoints. */
     public static final int MAX_BLOCK_COUNT = 1_000_000;
@@ -37,6 +38,12 @@ public final class BlockList {
 
     /** The heap of an entry of the history, besides its hashes. */
     private static final int ENTRY_OVERHEAD_BYTES = 192;
+
+    /** The hashes that are merged into the groups at once, each of which takes about 100 bytes of heap meanwhile. */
+    private static final int BATCH_HASH_COUNT = 32_768;
+
+    /** Replaces the last unblock that a purge has dropped. No other entry is an empty unblock. */
+    private static final BlockChange PURGED_UNBLOCK = new BlockChange(false, List.of());
 
     /** A change that took effect in version. */
     public record Entry(long version, BlockChange change) {
@@ -54,9 +61,11 @@ public final class BlockList {
     /** None is empty. */
     private final List<BlockGroup> groups;
 
+    private final long purgedVersion;
     private final long memoryBytes;
 
-    private BlockList(List<Entry> entries, List<BlockGroup> groups) {
+    private BlockList(List<Entry> entries, List<BlockGroup> groups, long purgedVersion) {
+        this.purgedVersion = purgedVersion;
         this.entries = entries;
         this.groups = groups;
         long hashCount = countBlocks()
@@ -67,7 +76,13 @@ public final class BlockList {
     }
 
     public static BlockList decode(ByteReader reader) {
-        return EMPTY.withEntries(reader.readList(Entry::decode));
+        List<Entry> entries = reader.readList(Entry::decode);
+        return createEmpty(findLastVersion(entries, PURGED_UNBLOCK::equals)).withEntries(entries);
+    }
+
+    /** Returns the list to which the entries of a list with purgedVersion can be added. */
+    static BlockList createEmpty(long purgedVersion) {
+        return new BlockList(List.of(), List.of(), purgedVersion);
     }
 
     public void encode(ByteWriter writer) {
@@ -82,6 +97,11 @@ public final class BlockList {
     /** Returns the version of the last change, or 0. No other history has that version, so it identifies the list. */
     public long getVersion() {
         return entries.isEmpty() ? 0 : entries.getLast().version();
+    }
+
+    /** Returns the version of the last unblock that a retention has dropped, or 0. The list is wrong for earlier versions but 0. */
+    public long getPurgedVersion() {
+        return purgedVersion;
     }
 
     public List<BlockGroup> getGroups() {
@@ -127,6 +147,12 @@ public final class BlockList {
             }
         }
         return groups.stream().anyMatch(group -> !changedSecrets.contains(group.getSecret()) && hasKey.test(group));
+    }
+
+    /** Returns whether a change after afterVersion has added a block. */
+    public boolean hasBlockAfter(long afterVersion) {
+        return entries.subList(countEntriesThrough(afterVersion), entries.size()).stream()
+                .anyMatch(entry -> entry.change().blocks() && entry.change().countHashes() > 0);
     }
 
     /** Returns the number of entries up to version. */
@@ -187,12 +213,8 @@ public final class BlockList {
         return new BlockChange(
                 change.blocks(),
                 change.groups().stream()
-                        .map(group -> {
-                            BlockGroup current = findGroup(group.getSecret());
-                            return BlockGroup.create(
-                                    group.getSecret(),
-                                    group.streamHashes().filter(hash -> current.containsHash(hash) != change.blocks()));
-                        })
+                        .map(group ->
+                                group.selectHashes(findGroup(group.getSecret()), /* isPresent= */ !change.blocks()))
                         .filter(group -> group.getCount() > 0)
                         .toList());
     }
@@ -222,31 +244,79 @@ public final class BlockList {
     }
 
     public BlockList withEntries(List<Entry> newEntries) {
+        Map<BlockHash, BlockGroup> groupsBySecret = new LinkedHashMap<>();
+        groups.forEach(group -> groupsBySecret.put(group.getSecret(), group));
         Map<BlockHash, SortedMap<BlockHash, Boolean>> statesBySecret = new LinkedHashMap<>();
-        groups.forEach(group -> statesBySecret.put(group.getSecret(), new TreeMap<>()));
-        for (Entry entry : newEntries) {
-            for (BlockGroup group : entry.change().groups()) {
+        int hashCount = 0;
+        for (int index = 0; index < newEntries.size(); index++) {
+            BlockChange change = newEntries.get(index).change();
+            for (BlockGroup group : change.groups()) {
                 SortedMap<BlockHash, Boolean> states =
                         statesBySecret.computeIfAbsent(group.getSecret(), _ -> new TreeMap<>());
-                group.streamHashes()
-                        .forEach(hash -> states.put(hash, entry.change().blocks()));
+                group.streamHashes().forEach(hash -> states.put(hash, change.blocks()));
+            }
+            hashCount += change.countHashes();
+            if (hashCount >= BATCH_HASH_COUNT || index == newEntries.size() - 1) {
+                statesBySecret.forEach((secret, states) -> groupsBySecret.put(
+                        secret,
+                        groupsBySecret
+                                .getOrDefault(secret, BlockGroup.create(secret, Stream.empty()))
+                                .withStates(states)));
+                statesBySecret.clear();
+                hashCount = 0;
             }
         }
         return new BlockList(
                 Stream.concat(entries.stream(), newEntries.stream()).toList(),
-                statesBySecret.entrySet().stream()
-                        .map(states -> findGroup(states.getKey()).withStates(states.getValue()))
+                groupsBySecret.values().stream()
                         .filter(group -> group.getCount() > 0)
-                        .toList());
+                        .toList(),
+                purgedVersion);
     }
 
     /** Returns the list as it was in version. */
     public BlockList rewindTo(long version) {
         return version >= getVersion()
                 ? this
-                : EMPTY.withEntries(entries.stream()
-                        .filter(entry -> entry.version() <= version)
-                        .toList());
+                : createEmpty(purgedVersion).withEntries(entries.subList(0, countEntriesThrough(version)));
+    }
+
+    /**
+     * Returns this list without the blocks that have ended by oldestVersion. If there is one, the result ends with an empty entry
+     * in startVersion, which must exceed {@link #getVersion}, so that every server fetches it and purges its copy.
+     */
+    public BlockList withRetention(long oldestVersion, long startVersion) {
+        long version =
+                findLastVersion(entries.subList(0, countEntriesThrough(oldestVersion)), change -> !change.blocks());
+        return version <= purgedVersion
+                ? this
+                : purgeThrough(version).withEntries(List.of(new Entry(startVersion, BlockChange.NONE)));
+    }
+
+    /** Replaces the entries up to that of the unblock in version by the blocks which that version has. */
+    BlockList purgeThrough(long version) {
+        List<Entry> oldEntries = entries.subList(0, countEntriesThrough(version));
+        // No secret then needs more entries than it had, so their versions suffice.
+        int maxCount = oldEntries.stream()
+                .mapToInt(entry -> entry.change().countHashes())
+                .reduce(BlockPage.TARGET_HASH_COUNT, Math::max);
+        List<Entry> newEntries = new ArrayList<>();
+        rewindTo(version).groups.stream()
+                .sorted(Comparator.comparing(BlockGroup::getSecret))
+                .flatMap(group -> group.splitHashes(maxCount))
+                .forEach(part -> newEntries.add(
+                        new Entry(oldEntries.get(newEntries.size()).version(), new BlockChange(true, List.of(part)))));
+        newEntries.add(new Entry(version, PURGED_UNBLOCK));
+        newEntries.addAll(entries.subList(oldEntries.size(), entries.size()));
+        return new BlockList(List.copyOf(newEntries), groups, version);
+    }
+
+    private static long findLastVersion(List<Entry> entries, Predicate<BlockChange> condition) {
+        return entries.reversed().stream()
+                .filter(entry -> condition.test(entry.change()))
+                .mapToLong(Entry::version)
+                .findFirst()
+                .orElse(0);
     }
 
     private BlockGroup findGroup(BlockHash secret) {

@@ -6,6 +6,7 @@ import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.coordinator.OperationJob;
 import io.stitchgraph.protocol.gateway.Gateway;
@@ -38,6 +39,8 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
     static final String EXCLUSION_REFUSAL = "the nodes of the load that were blocked during its upload have over "
             + MAX_EXCLUDED_BYTES + " bytes of keys; start the load again, which skips their edges";
 
+    static final long BLOCKS_TIMEOUT_MILLIS = 10_000;
+
     private static final Phase SEALING = new Phase("sealing the upload", 0, 0.01);
     private static final Phase LABELING = new Phase("labeling", 0.01, 0.6);
     private static final Phase FINDING = new Phase("finding existing nodes", 0.6, 0.68);
@@ -45,6 +48,7 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
 
     private final ServerContext context;
     private final StageCalls calls;
+    private final OperationService operations;
     private final JobHost jobs;
     private final OperationRecord record;
     private final Listener listener;
@@ -61,6 +65,9 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
     private long nodeCount;
     private long stageId;
 
+    /** The load's keys have been compared with the blocks of this version. */
+    private long keysVersion;
+
     /** @param suspectIds the servers that this attempt should avoid; it appends to them if it fails */
     BulkLoadJob(
             ServerContext context,
@@ -75,6 +82,7 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
         this.listener = listener;
         this.suspectIds = suspectIds;
         calls = gateway.getStageCalls();
+        operations = gateway.getOperations();
         attempt = new StagingAttempt(
                 context, gateway, record, listener, SEALING, () -> job == null ? 0 : job.getProgress());
     }
@@ -93,12 +101,12 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
 
     @Override
     public void runRound(long version, Consumer<int[]> next) {
-        runRound(new LoadCommand.CatchUp(version, List.of()), results -> next.accept(listChunkCounts(results)));
+        runCatchUp(version, List.of(), results -> next.accept(listChunkCounts(results)));
     }
 
     @Override
     public void runPausedRound(long version, List<Long> rankedLabels, Consumer<StageRequest.AnySwitch> next) {
-        runRound(new LoadCommand.CatchUp(version, rankedLabels), results -> {
+        runCatchUp(version, rankedLabels, results -> {
             StitcherSwitch changes =
                     RoundResult.combineResults(results, context.settings().heavyThreshold());
             Map<String, Long> counts = new TreeMap<>(usage);
@@ -109,6 +117,22 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
             }
             next.accept(new StageRequest.Switch(stageId, version, listChunkCounts(results), changes, counts));
         });
+    }
+
+    /**
+     * An import can add a block while this job runs, and the load may have its key. That change takes a version, so the switch
+     * at version follows no block that this has not seen.
+     */
+    private void runCatchUp(long version, List<Long> rankedLabels, Consumer<List<RoundResult>> next) {
+        runRound(
+                new LoadCommand.CatchUp(version, rankedLabels),
+                results -> operations.readBlocks(version, BLOCKS_TIMEOUT_MILLIS, attempt.createCallback(blocks -> {
+                    if (blocks.hasBlockAfter(keysVersion)) {
+                        listener.retry("an import has added blocks, whose nodes the load must skip");
+                    } else {
+                        next.accept(results);
+                    }
+                })));
     }
 
     private void sealShard(int shardId, Callback<Boolean> callback) {
@@ -146,6 +170,7 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
     }
 
     private void findKeys(long version) {
+        keysVersion = version;
         attempt.enterPhase(FINDING);
         runCommand(new LoadCommand.FindKeys(version), results -> {
             int[] labelCounts = new int[results.size()];

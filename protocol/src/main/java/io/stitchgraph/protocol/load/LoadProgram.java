@@ -51,7 +51,6 @@ import org.slf4j.LoggerFactory;
 /** One shard's worker of a {@link BulkLoadJob}. Its progress restarts with each {@link LoadCommand}. */
 final class LoadProgram implements JobProgram {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoadProgram.class);
-    private static final long BLOCKS_TIMEOUT_MILLIS = 10_000;
 
     private final LongSupplier spareReplicaBytes;
     private final Worker worker;
@@ -199,7 +198,7 @@ final class LoadProgram implements JobProgram {
                 onDone -> gateway.getOperations()
                         .readBlocks(
                                 firstVersion,
-                                BLOCKS_TIMEOUT_MILLIS,
+                                BulkLoadJob.BLOCKS_TIMEOUT_MILLIS,
                                 Callback.create(
                                         onDone,
                                         (_, message) -> worker.failJob(

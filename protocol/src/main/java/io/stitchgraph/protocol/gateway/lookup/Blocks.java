@@ -78,7 +78,9 @@ public final class Blocks {
             return;
         }
         runWhenKnown(request, toVersion, () -> {
-            if (absentKeys.stream().anyMatch(key -> list.containsKey(key, fromVersion, toVersion, hasher))) {
+            if (toVersion < list.getPurgedVersion()) {
+                request.fail(ErrorCode.VERSION_EXPIRED, Request.EXPIRED_MESSAGE);
+            } else if (absentKeys.stream().anyMatch(key -> list.containsKey(key, fromVersion, toVersion, hasher))) {
                 request.fail(
                         ErrorCode.FAILED_PRECONDITION,
                         "a start node of the search is blocked, so its edges are not stored, and its distance to a ban is unknown");
@@ -166,8 +168,9 @@ public final class Blocks {
                     fetchTask.runWithin(RETRY_NANOS);
                     return;
                 }
-                list = page.applyTo(copy);
-                knownVersion = page.getCompleteVersion();
+                BlockList newList = page.applyTo(copy);
+                list = newList == null ? BlockList.EMPTY : newList;
+                knownVersion = newList == null ? 0 : page.getCompleteVersion();
                 context.view().observeVersion(knownVersion);
                 fetchTask.runSoon();
                 resumeWaiters();

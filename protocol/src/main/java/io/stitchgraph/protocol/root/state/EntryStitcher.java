@@ -7,6 +7,7 @@ import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.ImportStep;
 import io.stitchgraph.protocol.block.BlockChange;
@@ -59,6 +60,10 @@ final class EntryStitcher {
     private BlockList blocks;
     private RemovalTable removals;
     private ImportState imports;
+
+    /** The one that this log has reached, which is the same on every replica. */
+    private int clusterVersion;
+
     private boolean hasAcceptedReport;
     private @Nullable String mismatch;
 
@@ -70,7 +75,9 @@ final class EntryStitcher {
             RootStage stage,
             BlockList blocks,
             RemovalTable removals,
-            ImportState imports) {
+            ImportState imports,
+            int clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.imports = imports;
         this.removals = removals;
         this.stage = stage;
@@ -176,6 +183,9 @@ final class EntryStitcher {
                 removals.retention().withStart(Objects.requireNonNull(operations.findRecord(operationId)), ++version));
         long oldestVersion = removals.retention().oldestVersion();
         operations = operations.withoutKeys(oldestVersion, version).failExpiredAudits(oldestVersion, version);
+        if (clusterVersion >= ClusterVersionRange.RELEASE_070) {
+            blocks = blocks.withRetention(oldestVersion, version);
+        }
         stage = stage.isOpen() ? RootStage.NONE : stage;
         return RootStage.createEffects(cutIndexes.length, _ -> new StageDelta.Drop(), List.of());
     }
@@ -241,7 +251,8 @@ final class EntryStitcher {
                 resolved.add(new RootCommand.SkipVersions(gap));
             } else if (command instanceof RootCommand.MetadataCommand other) {
                 version += other instanceof RootCommand.SetRestore || other instanceof RootCommand.StartPeriod ? 1 : 0;
-                if (other instanceof RootCommand.RaiseClusterVersion) {
+                if (other instanceof RootCommand.RaiseClusterVersion raise) {
+                    clusterVersion = Math.max(clusterVersion, raise.clusterVersion());
                     stitcher.enableFlags();
                 }
                 if (other instanceof RootCommand.ChangeImport(ImportStep step)) {

@@ -105,7 +105,8 @@ public final class RootState {
                 metadata.getStage(),
                 metadata.getBlocks(),
                 metadata.getRemovals(),
-                metadata.getImports());
+                metadata.getImports(),
+                metadata.getClusterVersion());
         windowBytes = stitcher.getWindowBytes();
     }
 
