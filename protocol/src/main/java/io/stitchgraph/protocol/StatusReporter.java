@@ -68,9 +68,6 @@ record StatusReporter(
         gauges.put("restore_in_progress", restore == null ? 0L : 1L);
         ImportState imports = view.getMetadata().imports();
         gauges.put("standby", imports.isReadOnly() ? 1L : 0L);
-        gauges.put(
-                "replication_lag_millis",
-                imports.computeLagMillis(context.platform().epochMillis().getAsLong()));
         var lifecycle = new Lifecycle(context, replicas);
         String groupBlocker = lifecycle.findRestartBlocker(
                 monitor.listToleratedExhaustionIds(), monitor.getSpeedMonitor().getSlowServers());

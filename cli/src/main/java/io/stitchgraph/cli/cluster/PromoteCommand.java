@@ -22,6 +22,9 @@ import picocli.CommandLine.Spec;
 final class PromoteCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+    /** The root lets a lag be this much below its monotonic clock's. */
+    private static final long LAG_MARGIN_MILLIS = 100;
+
     @Spec
     CommandSpec spec;
 
@@ -57,7 +60,7 @@ final class PromoteCommand implements Callable<Integer> {
             spec.commandLine()
                     .getOut()
                     .printf(
-                            "The cluster is promoted. It has version %d of cluster %s%s%s.%n",
+                            "The cluster is promoted. It has version %d of cluster %s%s%s.%n%s",
                             status.sourceVersion(),
                             status.clusterId(),
                             status.sourceTimeMillis() == 0
@@ -65,17 +68,42 @@ final class PromoteCommand implements Callable<Integer> {
                                     : ", with every write before " + Instant.ofEpochMilli(status.sourceTimeMillis()),
                             status.pendingVersion() > status.sourceVersion()
                                     ? ", and may have some of the changes up to version " + status.pendingVersion()
-                                    : "");
+                                    : "",
+                            describeUnknownTime(status));
         }
         return 0;
     }
 
+    private static String describeUnknownTime(ReplicationStatus status) {
+        if (status.sourceTimeMillis() != 0) {
+            return "";
+        }
+        return status.sourceVersion() == 0
+                ? "Its first copy is incomplete, so it may lack a write of any time.%n".formatted()
+                : "No increment of 'replicate' is complete, so replay the writes since the export or increment of version %d was started.%n"
+                        .formatted(status.sourceVersion());
+    }
+
+    /**
+     * Waits for an increment that has ended since before, and whose version of the source was read after this call began. The
+     * lag shows that: it is a duration, so no wall clock is compared.
+     */
     private void waitForIncrement(StitchgraphClient client, ReplicationStatus before) throws InterruptedException {
-        long deadlineNanos =
-                System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
-        for (ReplicationStatus status = before;
-                status.isReadOnly() && status.sourceTimeMillis() <= before.timeMillis();
-                status = client.readReplication()) {
+        long startNanos = System.nanoTime();
+        long deadlineNanos = startNanos + Duration.ofSeconds(timeoutSeconds).toNanos();
+        while (true) {
+            long elapsedMillis =
+                    Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+            ReplicationStatus status = client.readReplication();
+            // The lag of a server of release 0.6.0 can be 0 after a wrong clock, and its sourceTimeMillis then stays
+            // the same.
+            if (!status.isReadOnly()
+                    || (status.version() > before.version()
+                            && status.sourceTimeMillis() != before.sourceTimeMillis()
+                            && status.sourceTimeMillis() != 0
+                            && status.lagMillis() + LAG_MARGIN_MILLIS < elapsedMillis)) {
+                return;
+            }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException(
                         "the standby has not caught up within --timeout-seconds %d, so nothing was promoted; check that 'replicate' runs"

@@ -85,9 +85,7 @@ public final class ReplicateCommand implements Callable<Integer> {
         }
         try (StitchgraphClient source = createClient(sourceUrls, sourceTokenFile, sourceCaFile);
                 StitchgraphClient target = createClient(targetUrls, targetTokenFile, targetCaFile)) {
-            copyIncrements(
-                    new Replicator(source, target),
-                    callWithRetries(target::readReplication).timeMillis());
+            copyIncrements(new Replicator(source, target));
         } catch (StitchgraphException failure) {
             if (failure.getCode() == ErrorCode.VERSION_EXPIRED || failure.getCode() == ErrorCode.INVALID_ARGUMENT) {
                 throw new IllegalStateException(
@@ -100,14 +98,14 @@ public final class ReplicateCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void copyIncrements(Replicator replicator, long startTimeMillis) throws InterruptedException {
+    private void copyIncrements(Replicator replicator) throws InterruptedException {
         long edgeCount = 0;
         long reportNanos = System.nanoTime();
         while (true) {
             long startNanos = System.nanoTime();
             Replicator.Progress progress = callWithRetries(replicator::copyIncrement);
             edgeCount += progress.edgeCount();
-            boolean isDone = runsOnce && progress.standby().sourceTimeMillis() >= startTimeMillis;
+            boolean isDone = runsOnce && progress.isFresh();
             if (isDone || startNanos - reportNanos >= 0) {
                 printLine("the standby has version %d of the source (%s copied, lag %d ms)"
                         .formatted(

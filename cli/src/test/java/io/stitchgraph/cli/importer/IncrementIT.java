@@ -12,6 +12,8 @@ import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ErrorCode;
+import io.stitchgraph.client.IncrementPart;
+import io.stitchgraph.client.IncrementRecord;
 import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.Removal;
@@ -253,6 +255,32 @@ class IncrementIT extends RestoreTestBase {
                 .assertEqualTo(ExportedGraph.readFrom(client, ReadMode.FRESH));
         assertThat(replicateOnce()).isEqualTo(1);
         assertThat(client.listStandbys()).isEmpty();
+    }
+
+    @Test
+    void promotesWithCatchUpOnlyAfterAnIncrementThatWasReadLater() {
+        assertThat(replicateOnce()).isZero();
+        client.writeEdges(List.of(new Edge("account:1", "card:8")));
+        long futureMillis =
+                copyClient.readReplication().timeMillis() + Duration.ofHours(1).toMillis();
+        var start = new IncrementRecord.Start(client.findClusterId(), baseVersion, baseVersion, IncrementPart.ALL);
+        copyClient.beginIncrement(7, start, /* isStandby= */ true, futureMillis);
+        copyClient.finishIncrement(7, /* continues= */ false, 0);
+
+        assertThat(runCommand(copy, "cluster", "promote", "--catch-up", "--timeout-seconds=1")
+                        .error())
+                .contains("has not caught up");
+        assertThat(copyClient.readReplication().isReadOnly()).isTrue();
+    }
+
+    @Test
+    void namesTheExportAsTheTimeOfAPromotionDuringTheFirstIncrement() {
+        var start = new IncrementRecord.Start(client.findClusterId(), baseVersion, baseVersion + 1, IncrementPart.ALL);
+        copyClient.beginIncrement(
+                7, start, /* isStandby= */ true, copyClient.readReplication().timeMillis());
+
+        assertThat(runSuccessfully(copy, "cluster", "promote").output())
+                .contains("replay the writes since the export or increment of version " + baseVersion);
     }
 
     /** Returns the exit code. */

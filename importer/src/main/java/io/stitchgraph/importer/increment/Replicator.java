@@ -38,8 +38,8 @@ public final class Replicator {
     /** None ends while a server of the standby is down, and a cluster refuses more than 16, which would stop the copying. */
     private static final int MAX_RUNNING_RETENTIONS = 8;
 
-    /** The standby's state after an increment, and the edges that this attempt has copied. */
-    public record Progress(ReplicationStatus standby, long edgeCount) {}
+    /** The standby's state after an increment, and the edges that this attempt has copied. isFresh is false if an earlier attempt selected the version. */
+    public record Progress(ReplicationStatus standby, long edgeCount, boolean isFresh) {}
 
     private final StitchgraphClient source;
     private final StitchgraphClient target;
@@ -127,7 +127,10 @@ public final class Replicator {
         ClusterStatus status = readSourceStatus();
         if (isSourceIdle && !isResumed && source.readVersion() == afterVersion) {
             var start = new IncrementRecord.Start(before.clusterId(), afterVersion, afterVersion, IncrementPart.ALL);
-            return new Progress(finishIncrement(beginIncrement(start, before.timeMillis()), before, status), 0);
+            return new Progress(
+                    finishIncrement(beginIncrement(start, before.timeMillis()), before, status),
+                    0,
+                    /* isFresh= */ true);
         }
         boolean isParallel = expectsLargeIncrement;
         IncrementWriter writer;
@@ -148,7 +151,7 @@ public final class Replicator {
         }
         expectsLargeIncrement = isResumed || afterVersion == 0 || edgeCount >= MIN_PARALLEL_EDGE_COUNT;
         isSourceIdle = edgeCount == 0;
-        return new Progress(finishIncrement(writer, before, status), edgeCount);
+        return new Progress(finishIncrement(writer, before, status), edgeCount, !isResumed);
     }
 
     /**

@@ -40,12 +40,15 @@ public record ImportState(
         PROMOTED
     }
 
-    /** A version of the source, which has every write that was acknowledged before timeMillis. That is 0 if it is unknown. */
+    /**
+     * A version of the source, which has every write that was acknowledged before timeMillis. That is 0 if it is unknown. It is
+     * a served time in the root's state and its copies, and a wall-clock time in a {@link Status}.
+     */
     public record Point(long version, long timeMillis) {
         public static final Point NONE = new Point(0, 0);
     }
 
-    /** The state as of this cluster's version, and the wall clock of the root's leader. */
+    /** The state as of this cluster's version, and the cluster's time. */
     public record Status(ImportState state, long version, long timeMillis) {}
 
     public static ImportState decode(ByteReader reader) {
@@ -79,6 +82,17 @@ public record ImportState(
     public long computeLagMillis(long nowMillis) {
         long timeMillis = applied.timeMillis() != 0 ? applied.timeMillis() : pending.timeMillis();
         return isReadOnly() && timeMillis != 0 ? Math.max(0, nowMillis - timeMillis) : 0;
+    }
+
+    public ImportState withTimes(long appliedMillis, long pendingMillis) {
+        return new ImportState(
+                mode,
+                clusterId,
+                new Point(applied.version(), appliedMillis),
+                new Point(pending.version(), pendingMillis),
+                importId,
+                fenceVersion,
+                sourceOldestVersion);
     }
 
     /** Returns the state after a write, a load, a removal or a change of the blocks. */

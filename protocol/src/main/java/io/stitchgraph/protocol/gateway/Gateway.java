@@ -171,6 +171,7 @@ public final class Gateway implements GraphService {
 
     public void handleNewMetadata() {
         services.metadataBarrier().handleNewMetadata();
+        services.standbyLag().handleNewMetadata();
     }
 
     public void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
@@ -207,6 +208,7 @@ public final class Gateway implements GraphService {
         gauges.put("in_flight_edges", writes.getCostInFlight());
         gauges.put("blocked_nodes", (long) services.blocks().getList().countBlocks());
         hubs.addGauges(gauges);
+        services.standbyLag().addGauges(gauges);
         return gauges;
     }
 

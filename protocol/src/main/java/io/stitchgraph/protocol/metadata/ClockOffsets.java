@@ -48,6 +48,18 @@ public record ClockOffsets(List<Entry> entries, List<Entry> overruled, long undo
         return servedMillis + getOffsetMillis(index >= 0 ? index : -2 - index);
     }
 
+    /** Returns the last served time that is not after epochMillis. */
+    public long toServedMillis(long epochMillis) {
+        long maxMillis = Long.MAX_VALUE;
+        for (Entry entry : entries.reversed()) {
+            if (epochMillis - entry.offsetMillis() >= entry.startMillis()) {
+                return Math.min(maxMillis, epochMillis - entry.offsetMillis());
+            }
+            maxMillis = entry.startMillis() - 1;
+        }
+        return Math.max(0, Math.min(maxMillis, epochMillis));
+    }
+
     /** Returns the offset of the entry at index, or 0 for index -1. */
     public long getOffsetMillis(int index) {
         return index < 0 ? 0 : entries.get(index).offsetMillis();

@@ -34,10 +34,15 @@ public record VersionGap(long lastReadableVersion, long nextVersion) {
     /** Chooses nextVersion by the wall clock, so that gaps take no more of the range however many there are. */
     public static VersionGap createAfter(long lastReadableVersion, long version, Platform platform) {
         long clockVersion = (platform.epochMillis().getAsLong() - CLOCK_ORIGIN_MILLIS) * VERSIONS_PER_MILLISECOND;
-        long nextVersion =
-                clockVersion > Math.max(BLIND_DISTANCE, version - MAX_CLOCK_LAG) && clockVersion < MAX_CLOCK_VERSION
-                        ? Math.max(version, clockVersion) + platform.random().nextLong(MIN_DISTANCE, 2 * MIN_DISTANCE)
-                        : version + platform.random().nextLong(BLIND_DISTANCE, 16 * BLIND_DISTANCE);
+        long nextVersion;
+        if (clockVersion <= Math.max(BLIND_DISTANCE, version - MAX_CLOCK_LAG) || clockVersion >= MAX_CLOCK_VERSION) {
+            nextVersion = version + platform.random().nextLong(BLIND_DISTANCE, 16 * BLIND_DISTANCE);
+        } else if (clockVersion >= version + MIN_DISTANCE) {
+            // A history that stays behind the clock is below every later gap, however soon that follows.
+            nextVersion = clockVersion + platform.random().nextLong(VERSIONS_PER_MILLISECOND);
+        } else {
+            nextVersion = version + platform.random().nextLong(MIN_DISTANCE, 2 * MIN_DISTANCE);
+        }
         return new VersionGap(lastReadableVersion, nextVersion);
     }
 

@@ -34,6 +34,16 @@ class VersionGapTest {
     }
 
     @Test
+    void skipsClusterThatWasCreatedMomentsEarlier() {
+        for (int delayMillis = 10; delayMillis < 5000; delayMillis += 10) {
+            long oldVersion = VersionGap.createAfter(0, 0, platform).nextVersion() + 100L * delayMillis;
+            clock.addAndGet(delayMillis);
+
+            assertThat(VersionGap.createAfter(0, 0, platform).nextVersion()).isGreaterThan(oldVersion);
+        }
+    }
+
+    @Test
     void keepsMinDistanceFromVersionAtWhichItIsApplied() {
         var gap = new VersionGap(VersionGap.NOTHING_LOST, 100);
 

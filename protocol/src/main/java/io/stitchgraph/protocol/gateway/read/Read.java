@@ -5,14 +5,12 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
-import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.call.StepTimer;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
-import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.function.Function;
@@ -37,8 +35,8 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     private long confirmedNanos;
     private boolean hasNewConfirmation;
 
-    /** The state with which a stale read of a standby has selected its version, or null. */
-    private @Nullable ImportState standbyState;
+    /** The lag with which a stale read of a standby has selected its version, or null. */
+    private StandbyLag.@Nullable Sample standbySample;
 
     public Read(Services services, ReadMode mode, Body<T> body, Callback<T> callback) {
         var stepTimer = new StepTimer<>(services.context().platform(), services.clock(), callback);
@@ -107,19 +105,29 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         }
         confirmedNanos = confirmation.sentNanos();
         if (!(mode instanceof ReadMode.Pinned(long pinnedVersion))) {
-            StreamMessage.Metadata metadata = services.context().view().getMetadata();
-            standbyState = mode instanceof ReadMode.Stale && isRefusedAsStandby() ? metadata.imports() : null;
-            // The lag of the state holds only from its own version on.
-            readAt(
-                    standbyState == null
-                            ? confirmation.version()
-                            : Math.max(confirmation.version(), metadata.version()));
+            standbySample = null;
+            if (mode instanceof ReadMode.Stale(long maxLagMillis) && isRefusedAsStandby()) {
+                services.standbyLag().selectSample(maxLagMillis, sample -> readStandby(confirmation.version(), sample));
+            } else {
+                readAt(confirmation.version());
+            }
         } else if (pinnedVersion <= confirmation.version()) {
             readPinned(pinnedVersion);
         } else {
             fail(
                     ErrorCode.INVALID_ARGUMENT,
                     "version=" + pinnedVersion + " is above the latest version " + confirmation.version());
+        }
+    }
+
+    private void readStandby(long confirmedVersion, StandbyLag.@Nullable Sample sample) {
+        standbySample = sample;
+        if (sample != null && !isDone()) {
+            readAt(Math.max(confirmedVersion, sample.status().version()));
+        } else if (isRefusedAsStandby()) {
+            fail(ErrorCode.UNAVAILABLE, "this standby's lag is unknown until the root answers");
+        } else if (!isDone()) {
+            confirmVersion();
         }
     }
 
@@ -170,7 +178,7 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
             }
             return;
         }
-        if (!(mode instanceof ReadMode.Pinned) && (standbyState != null || isRefusedAsStandby())) {
+        if (!(mode instanceof ReadMode.Pinned) && (standbySample != null || isRefusedAsStandby())) {
             sendStandbyResult(createResult);
             return;
         }
@@ -206,18 +214,16 @@ public final class Read<T> extends Request<T> implements ReadVersions.Waiter {
             fail(
                     ErrorCode.FAILED_PRECONDITION,
                     context.view().getMetadata().imports().describeReadOnly() + ", and answers no fresh read");
-        } else if (standbyState == null) {
+        } else if (standbySample == null) {
             confirmVersion();
-        } else if (standbyState.applied().timeMillis() == 0) {
+        } else if (!standbySample.hasIncrement()) {
             fail(
                     ErrorCode.UNAVAILABLE,
-                    standbyState.describeReadOnly()
+                    standbySample.status().state().describeReadOnly()
                             + ", and its lag is unknown until 'stitchgraph replicate' has stored an increment");
         } else {
             long lagMillis = Math.max(
-                    standbyState.computeLagMillis(
-                                    context.platform().epochMillis().getAsLong())
-                            + 1,
+                    standbySample.computeLagMillis(context.getNanoTime()),
                     Math.ceilDiv(context.getNanoTime() - confirmedNanos, MILLISECOND));
             if (lagMillis <= maxLagMillis) {
                 complete(createResult.apply(new ReadStamp(version, lagMillis)));

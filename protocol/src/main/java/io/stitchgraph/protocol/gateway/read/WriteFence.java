@@ -5,7 +5,9 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Call;
+import io.stitchgraph.protocol.gateway.call.Dispatcher;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
 import io.stitchgraph.protocol.message.ImportRequest;
@@ -69,16 +71,24 @@ public final class WriteFence {
 
     /** Passes the root's state at minVersion or later. A deposed leader may have an earlier one. */
     static void readState(Services services, Request<?> request, long minVersion, Consumer<ImportState.Status> onRead) {
-        services.dispatcher().startCall(Placement.ROOT, new ImportRequest(null), Call.createFor(request, response -> {
+        readState(services.context(), services.dispatcher(), request, minVersion, onRead);
+    }
+
+    static void readState(
+            ServerContext context,
+            Dispatcher dispatcher,
+            Request<?> request,
+            long minVersion,
+            Consumer<ImportState.Status> onRead) {
+        dispatcher.startCall(Placement.ROOT, new ImportRequest(null), Call.createFor(request, response -> {
             if (response.value() >= minVersion) {
                 ImportRequest.Answer answer =
                         ImportRequest.Answer.decode(response.payload().openReader());
                 onRead.accept(new ImportState.Status(answer.state(), response.value(), answer.timeMillis()));
             } else if (!request.isDone()) {
-                services.context()
-                        .platform()
+                context.platform()
                         .loop()
-                        .schedule(RETRY_NANOS, () -> readState(services, request, minVersion, onRead));
+                        .schedule(RETRY_NANOS, () -> readState(context, dispatcher, request, minVersion, onRead));
             }
         }));
     }

@@ -6,7 +6,6 @@ import io.stitchgraph.protocol.api.ImportStep;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
-import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.protocol.root.state.RootState;
@@ -31,6 +30,7 @@ final class ImportCoordinator {
     private final RootState state;
     private final Consumer<RootCommand> commandQueue;
     private final BooleanSupplier hasOtherWriter;
+    private final IncrementTimes incrementTimes;
 
     /** The first is being logged. */
     private final SequencedMap<Caller, ImportStep> waiters = new LinkedHashMap<>();
@@ -42,19 +42,21 @@ final class ImportCoordinator {
     ImportCoordinator(
             ServerContext context,
             RootState state,
+            VersionTimes times,
             Consumer<RootCommand> commandQueue,
             BooleanSupplier hasOtherWriter) {
         this.hasOtherWriter = hasOtherWriter;
         this.context = context;
         this.state = state;
         this.commandQueue = commandQueue;
+        incrementTimes = new IncrementTimes(context, state, times);
     }
 
     /** A step is answered only after a commit, which shows that this leader is current. A read is answered at once. */
     void handleRequest(Caller caller, @Nullable ImportStep step) {
         if (step == null) {
             sendAnswer(caller, "");
-        } else if (waiters.putIfAbsent(caller, step) != null) {
+        } else if (waiters.putIfAbsent(caller, incrementTimes.convertStep(step)) != null) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
         } else if (waiters.size() == 1) {
             startFirstStep();
@@ -90,6 +92,7 @@ final class ImportCoordinator {
         loggedStepCount = Long.MAX_VALUE;
         ImportStep step = waiters.firstEntry().getValue();
         ImportState imports = state.getImports();
+        incrementTimes.handleApplied(step);
         // The caller of a Finish tells from the state whether this step or an earlier copy has applied.
         boolean isApplied = step instanceof ImportStep.Finish
                 || (step instanceof ImportStep.Begin begin && begin.importId() == imports.importId());
@@ -112,6 +115,7 @@ final class ImportCoordinator {
                 finishFirstStep("this cluster has a restore, a bulk load or a removal in progress");
                 return;
             }
+            incrementTimes.discardWrongTimes();
             loggedStepCount = state.getImportStepCount() + 1;
             commandQueue.accept(new RootCommand.ChangeImport(step));
             if (isReadOnly != imports.isReadOnly()) {
@@ -131,11 +135,6 @@ final class ImportCoordinator {
 
     private void sendAnswer(Caller caller, String refusal) {
         caller.sendResult(
-                state.getVersion(),
-                new ImportRequest.Answer(
-                                state.getImports(),
-                                context.platform().epochMillis().getAsLong(),
-                                refusal)
-                        .encode());
+                state.getVersion(), incrementTimes.createAnswer(refusal).encode());
     }
 }

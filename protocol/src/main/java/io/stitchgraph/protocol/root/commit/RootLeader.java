@@ -79,7 +79,7 @@ public final class RootLeader {
                 state::getSettings,
                 change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
         imports = new ImportCoordinator(
-                context, state, appender::enqueueCommand, () -> restores.hasRestore() || operations.hasWriter());
+                context, state, times, appender::enqueueCommand, () -> restores.hasRestore() || operations.hasWriter());
         expiries = new ExpiryScheduler(state, times, this::enqueueCommand, operations);
         retentionScheduler = new RetentionScheduler(state, times, operations);
         retentions = new RetentionCoordinator(context, state, stages, operations);

@@ -110,6 +110,11 @@ final class ServedClock {
         return hasTime || canLogOffsets();
     }
 
+    /** Returns true if servedMillis is from an earlier term, and the clocks have been behind the log since this one began. */
+    boolean precedesUnknownDowntime(long servedMillis) {
+        return !isConfirmed && behindDurationMillis > 0 && servedMillis < termStartMillis;
+    }
+
     boolean isFinalized() {
         return state.getClusterVersion() >= ClusterVersionRange.RELEASE_070;
     }
@@ -253,9 +258,12 @@ final class ServedClock {
         long startMillis = offsets.entries().get(index).startMillis();
         long behindMillis = -computeStepMillis(epochMillis);
         long overruledMillis = servedMillis - startMillis - behindDurationMillis;
-        boolean isOneJump = offsets.getLastOffsetMillis() - offsets.getOffsetMillis(index) <= behindMillis / 100;
-        boolean hasReturned = isOneJump && restMillis <= TOLERANCE_MILLIS && overruledMillis <= behindMillis;
-        if (!hasReturned && behindDurationMillis < overruledMillis + (isOneJump ? 0 : PROBATION.toMillis())) {
+        long laterJumpsMillis = offsets.getLastOffsetMillis() - offsets.getOffsetMillis(index);
+        boolean hasReturned = restMillis <= TOLERANCE_MILLIS && overruledMillis <= behindMillis;
+        // Restarts during an error leave small jumps. The end of an error is unlikely to take back one large jump and a
+        // part of another.
+        boolean isPlausible = Math.min(laterJumpsMillis, restMillis) <= behindMillis / 100;
+        if (!hasReturned && behindDurationMillis < overruledMillis + (isPlausible ? 0 : PROBATION.toMillis())) {
             return false;
         }
         long undoMillis = hasReturned ? MIN_UNDO_MILLIS + overruledMillis : MAX_UNDO_MILLIS;

@@ -100,7 +100,7 @@ public final class VersionTimes {
         return toEpochMillis(findServedMillis(version));
     }
 
-    private long findServedMillis(long version) {
+    long findServedMillis(long version) {
         VersionTime logged = state.getTimes().getSamples().findTime(version);
         return (logged != null
                         ? logged
@@ -241,7 +241,21 @@ public final class VersionTimes {
                 : appendTimes.getLast().version();
     }
 
-    private long toEpochMillis(long servedMillis) {
+    long readServedMillis() {
+        clock.update();
+        return clock.getServedMillis();
+    }
+
+    long toServedMillis(long epochMillis) {
+        clock.update();
+        return clock.getOffsets().toServedMillis(epochMillis);
+    }
+
+    boolean precedesUnknownDowntime(long servedMillis) {
+        return clock.precedesUnknownDowntime(servedMillis);
+    }
+
+    long toEpochMillis(long servedMillis) {
         return clock.getOffsets().toEpochMillis(servedMillis);
     }
 
