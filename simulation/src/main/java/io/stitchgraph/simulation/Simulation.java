@@ -1,5 +1,6 @@
 package io.stitchgraph.simulation;
 
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -19,6 +20,8 @@ final class Simulation {
     private static final Duration LOG_CLOCK_RESOLUTION = Duration.ofNanos(100_000);
     private static final long LARGE_HEAP_BYTES = 1L << 30;
 
+    private static final Duration FINALIZATION_INTERVAL = Duration.ofSeconds(1);
+
     private static final double UNEVEN_RESTORE_PROBABILITY = 0.2;
 
     private static final double OPERATIONS_PROBABILITY = 0.5;
@@ -26,6 +29,7 @@ final class Simulation {
     private static final double FEED_PROBABILITY = 0.5;
     private static final double RETENTION_PROBABILITY = 0.4;
     private static final double TARGETED_FAULTS_PROBABILITY = 0.5;
+    private static final double KNOBS_PROBABILITY = 0.5;
     private static final double LEGACY_RUNS_PROBABILITY = 0.25;
 
     private final SplittableRandom random;
@@ -37,12 +41,14 @@ final class Simulation {
     private final SplittableRandom removalRandom;
     private final SplittableRandom feedRandom;
     private final SplittableRandom retentionRandom;
+    private final SplittableRandom knobRandom;
 
     /** Whether the seed may have operations, {@link TargetedFaults}, {@link RelayFaults} and {@link LegacyRuns}. */
     private final boolean hasExtensions;
 
     private final boolean hasOperations;
     private final SimulationConfig config;
+    private final SeedKnobs knobs;
     private final GraphCluster cluster;
     private final RecordingClient client;
     private long traceHash;
@@ -79,6 +85,9 @@ final class Simulation {
                 random.nextLong(),
                 config.settings(),
                 Math.floorMod(config.settings().hashSeed() >> 8, 3));
+        knobRandom = new SplittableRandom(seed).split().split().split();
+        knobs = new SeedKnobs(seed, hasExtensions && Draws.drawChance(knobRandom, KNOBS_PROBABILITY) ? knobRandom.nextDouble(0.1, 0.7) : 0);
+        cluster.setKnobs(knobs);
         client = new RecordingClient(cluster);
         if (config.hasLargeHeap()) {
             cluster.getServerIds()
@@ -101,7 +110,7 @@ final class Simulation {
             return simulation.runPhases();
         } catch (RuntimeException | AssertionError | StackOverflowError failure) {
             long nowMicros = simulation.cluster.getScheduler().getNanoTime() / 1000;
-            throw new SeedFailedException(seed, "micros=" + nowMicros + " " + simulation.config, failure);
+            throw new SeedFailedException(seed, "micros=" + nowMicros + " " + simulation.config + " knobs=" + simulation.knobs.getLoweredValues(), failure);
         }
     }
 
@@ -152,6 +161,9 @@ final class Simulation {
         if (hasExtensions && Draws.drawChance(retentionRandom, RETENTION_PROBABILITY)) {
             retentions.startRetentions();
         }
+        if (hasExtensions && knobRandom.nextBoolean()) {
+            cluster.getScheduler().schedule(knobRandom.nextLong(config.duration().toNanos()), this::finalizeUpgrade);
+        }
         cluster.getScheduler().runFor(config.duration());
 
         faults.stopFaults();
@@ -199,9 +211,23 @@ final class Simulation {
         }
         faults.getFaultCounts().forEach((name, count) -> counters.put("fault_" + name.toLowerCase(Locale.ROOT), count));
         client.countCalls().forEach((name, count) -> counters.put("calls_" + name.toLowerCase(Locale.ROOT), count));
+        knobs.getLoweredValues().keySet().forEach(name -> counters.put("knob_" + name, 1L));
         counters.put("simulated_millis", cluster.getScheduler().getNanoTime() / 1_000_000);
         counters.put("simulated_frames", cluster.getNetwork().getFrameCount());
         return new Result(traceHash, counters);
+    }
+
+    /** A cluster that has started at the previous cluster version changes its formats under load and faults. */
+    private void finalizeUpgrade() {
+        if (cluster.getStatuses().stream().anyMatch(status -> status.clusterVersion() < ClusterVersionRange.SUPPORTED.max())
+                && knobs.getLoweredValues().containsKey(ClusterVersionRange.FIRST_VERSION_KNOB)) {
+            var _ = client.<Integer>sendUncheckedCall(
+                    "finalizeUpgrade",
+                    Draws.drawElement(knobRandom, cluster.getServerIds()),
+                    OperationCaller.TIMEOUT_MILLIS,
+                    (service, callback) -> service.finalizeUpgrade(OperationCaller.TIMEOUT_MILLIS, callback));
+            cluster.getScheduler().schedule(FINALIZATION_INTERVAL.toNanos(), this::finalizeUpgrade);
+        }
     }
 
     private boolean hashFrame(int senderId, int receiverId, byte[] frame) {

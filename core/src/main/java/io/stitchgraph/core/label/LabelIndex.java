@@ -1,5 +1,6 @@
 package io.stitchgraph.core.label;
 
+import io.stitchgraph.platform.Knobs;
 import static io.stitchgraph.core.memory.PagedArena.NULL;
 
 import io.stitchgraph.core.BanChange;
@@ -73,6 +74,7 @@ public final class LabelIndex {
 
     /** Keeps new readers from delaying a change that waits for earlier ones. */
     private volatile boolean isChangeWaiting;
+    private int maxSkippedCount = MemberLister.MAX_SKIPPED_RECORDS;
 
     public LabelIndex(Partitioner partitioner, int shardId, int heavyThreshold, Memory memory) {
         this.partitioner = partitioner;
@@ -91,6 +93,12 @@ public final class LabelIndex {
                 split,
                 () -> new DeferredRecords(memory, prefetcher),
                 partitioner.getShardCount());
+    }
+
+    /** Returns this index. */
+    public LabelIndex applyKnobs(Knobs knobs) {
+        maxSkippedCount = knobs.getValue("skippedRecordCount", 1, MemberLister.MAX_SKIPPED_RECORDS);
+        return this;
     }
 
     public int getShardId() {
@@ -262,7 +270,7 @@ public final class LabelIndex {
         checkLimit(limit);
         return bannedOnly
                 ? bans.listBannedMembers(label, version, base.version(), position, limit)
-                : MemberLister.listMembers(forest, label, version, base.version(), position, limit);
+                : MemberLister.listMembers(forest, label, version, base.version(), position, limit, maxSkippedCount);
     }
 
     /**
@@ -404,7 +412,7 @@ public final class LabelIndex {
             address = records.getFollowingRecord(address);
         }
         List<T> items = new ArrayList<>();
-        long maxCount = (long) limit + MemberLister.MAX_SKIPPED_RECORDS;
+        long maxCount = (long) limit + maxSkippedCount;
         for (long count = 0;
                 items.size() < limit && count < maxCount && address != NULL && forest.existsAt(address, version);
                 count++) {

@@ -65,6 +65,11 @@ public record ServerContext(
         return callNumber * MAX_LOOP_COUNT + loopIndex;
     }
 
+    /** See {@link io.stitchgraph.platform.Knobs#getValue}. */
+    public int getKnob(String name, int minValue, int defaultValue) {
+        return platform.knobs().getValue(name, minValue, defaultValue);
+    }
+
     public long getNanoTime() {
         return platform.loop().getNanoTime();
     }

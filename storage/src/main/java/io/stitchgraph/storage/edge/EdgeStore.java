@@ -98,7 +98,7 @@ public final class EdgeStore implements AutoCloseable {
                         manifestName,
                         mergeRule,
                         partitioner,
-                        StoreLimits.createFor(checkpointBytes)),
+                        StoreLimits.createFor(checkpointBytes, platform.knobs())),
                 onCorruption);
     }
 

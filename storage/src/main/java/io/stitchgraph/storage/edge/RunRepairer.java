@@ -53,7 +53,7 @@ public final class RunRepairer implements CheckpointRepairer {
 
     /** Called on the event loop. manifestNames has the manifest of each store in the checkpoint. */
     public RunRepairer(Platform platform, List<String> manifestNames, Partitioner partitioner, int checkpointBytes) {
-        this(platform, manifestNames, partitioner, StoreLimits.createFor(checkpointBytes));
+        this(platform, manifestNames, partitioner, StoreLimits.createFor(checkpointBytes, platform.knobs()));
     }
 
     RunRepairer(Platform platform, List<String> manifestNames, Partitioner partitioner, StoreLimits limits) {

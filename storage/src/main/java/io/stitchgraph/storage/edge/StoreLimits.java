@@ -1,5 +1,7 @@
 package io.stitchgraph.storage.edge;
 
+import io.stitchgraph.platform.Knobs;
+
 /**
  * The sizes that shape an edge store. Tests shrink them. journal/edge-store.md has the measurements.
  *
@@ -23,19 +25,19 @@ record StoreLimits(
         int syncBytes,
         long restoreVerifyBytes,
         int maxReadCost) {
-    static final StoreLimits DEFAULT = createFor(32 << 20);
+    static final StoreLimits DEFAULT = createFor(32 << 20, Knobs.DEFAULTS);
 
     /** Files and blocks shrink with checkpointBytes, so that the simulation's small graphs have runs of many files. */
-    static StoreLimits createFor(int checkpointBytes) {
+    static StoreLimits createFor(int checkpointBytes, Knobs knobs) {
         return new StoreLimits(
-                1 << 20,
+                knobs.getValue("storeChunkBytes", 1 << 10, 1 << 20),
                 40 << 20,
                 Math.clamp(checkpointBytes / 8, 1 << 10, 4 << 20),
                 1 << 30,
                 Math.clamp(checkpointBytes / 16, 256, 4 << 10),
-                256 << 10,
+                knobs.getValue("storeStepBytes", 1 << 10, 256 << 10),
                 2 << 20,
                 64 << 20,
-                32_768);
+                knobs.getValue("storeReadCost", 8, 32_768));
     }
 }

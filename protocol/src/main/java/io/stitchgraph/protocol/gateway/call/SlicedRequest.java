@@ -31,6 +31,7 @@ public class SlicedRequest<I, T> extends Request<T> {
 
     private final SliceFactory<I, T> factory;
     private final BinaryOperator<T> resultMerger;
+    private final int sliceCost;
     private int startedCount;
 
     private @Nullable T mergedResult;
@@ -50,12 +51,13 @@ public class SlicedRequest<I, T> extends Request<T> {
         this.byteCounter = byteCounter;
         this.factory = factory;
         this.resultMerger = resultMerger;
+        sliceCost = context.getKnob("sliceCost", 2 * SLICE_OVERHEAD_COST, BulkQueue.SLICE_COST);
     }
 
     @Override
     public final void start() {
         queue.submitSlice(
-                this, Math.min(1, (startedCount + (double) BulkQueue.SLICE_COST) / items.size()), this::startSlice);
+                this, Math.min(1, (startedCount + (double) sliceCost) / items.size()), this::startSlice);
     }
 
     /** Must run onAccepted, now or later, or else {@link #restartSlices}. */
@@ -75,7 +77,7 @@ public class SlicedRequest<I, T> extends Request<T> {
         int firstIndex = startedCount;
         double dueCount = items.size() * (queue.isYielding() ? computeDueProgress(context.getNanoTime()) : 1);
         double cost = SLICE_OVERHEAD_COST;
-        while (startedCount < items.size() && (cost < BulkQueue.SLICE_COST || startedCount < dueCount)) {
+        while (startedCount < items.size() && (cost < sliceCost || startedCount < dueCount)) {
             cost += Math.max(1, (double) byteCounter.applyAsInt(startedCount++) / KEY_BYTES_PER_COST);
         }
         boolean isLast = startedCount == items.size();

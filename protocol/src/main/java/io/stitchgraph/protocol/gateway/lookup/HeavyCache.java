@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.gateway.lookup;
 
+import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.ShardSet;
@@ -50,13 +51,15 @@ public final class HeavyCache {
     private record LabelVersion(long label, long version) {}
 
     private final int heavyThreshold;
+    private final int changesPerGeneration;
     private final Long2ObjectOpenHashMap<Changes> changesByLabel = new Long2ObjectOpenHashMap<>();
     private final LinkedHashMap<LabelVersion, Summary> searchResults = new LinkedHashMap<>();
     private final CoveredVersions versions = new CoveredVersions(changesByLabel::clear);
     private long generationVersion;
     private int generationChangeCount;
 
-    public HeavyCache(int heavyThreshold) {
+    public HeavyCache(int heavyThreshold, Knobs knobs) {
+        changesPerGeneration = knobs.getValue("heavyCacheChangeCount", 4, CHANGES_PER_GENERATION);
         this.heavyThreshold = heavyThreshold;
     }
 
@@ -68,7 +71,7 @@ public final class HeavyCache {
             addChange(update.label(), versionUpdate.version(), update.size(), update.bannedCount());
         }
         generationChangeCount += versionUpdate.heavyUpdates().size();
-        if (generationChangeCount >= CHANGES_PER_GENERATION) {
+        if (generationChangeCount >= changesPerGeneration) {
             changesByLabel.values().forEach(changes -> changes.dropBefore(generationVersion));
             generationVersion = versionUpdate.version();
             generationChangeCount = 0;

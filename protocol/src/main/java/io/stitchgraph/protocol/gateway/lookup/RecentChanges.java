@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.gateway.lookup;
 
+import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.core.delta.ChangeDigest;
 import io.stitchgraph.protocol.gateway.call.Request;
@@ -41,6 +42,12 @@ public final class RecentChanges {
     private List<Waiter> waiters = new ArrayList<>();
     private int byteCount;
     private boolean expectsDigests = true;
+
+    private final int maxVersionCount;
+
+    public RecentChanges(Knobs knobs) {
+        maxVersionCount = knobs.getValue("recentVersionCount", 2, MAX_VERSION_COUNT);
+    }
 
     /** Returns the newest version that the root's leader has published to this server. */
     public long getLastVersion() {
@@ -112,7 +119,7 @@ public final class RecentChanges {
         byteCount += versionUpdate.digest().length();
         if (versionUpdate.digest().length() == 0) {
             dropOldest(changes.size());
-        } else if (changes.size() > MAX_VERSION_COUNT || byteCount > MAX_BYTES) {
+        } else if (changes.size() > maxVersionCount || byteCount > MAX_BYTES) {
             dropOldest(changes.size() / 2);
         }
     }

@@ -33,7 +33,7 @@ public record Services(
     public static Services create(ServerContext context, VersionSource readVersions) {
         var dispatcher = new Dispatcher(context);
         var checks = new CheckActivity(context);
-        var heavyCache = new HeavyCache(context.settings().heavyThreshold());
+        var heavyCache = new HeavyCache(context.settings().heavyThreshold(), context.platform().knobs());
         return new Services(
                 context,
                 new EventClock(context),
@@ -44,7 +44,7 @@ public record Services(
                 new StandbyLag(context, dispatcher),
                 new Blocks(context, dispatcher, readVersions),
                 heavyCache,
-                new RecentChanges(),
+                new RecentChanges(context.platform().knobs()),
                 checks,
                 new BulkQueue(context, checks, Long.MAX_VALUE),
                 new BulkQueue(context, checks, READ_WINDOW_COST));

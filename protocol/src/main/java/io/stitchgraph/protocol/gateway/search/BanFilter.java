@@ -108,7 +108,7 @@ final class BanFilter {
             return;
         }
         if (words.length == 0) {
-            words = new long[FIRST_WORD_COUNT];
+            words = new long[Integer.highestOneBit(context.getKnob("banFilterWordCount", 1, FIRST_WORD_COUNT))];
         }
         context.addCount(Counter.BAN_FILTER_LOADS, 1);
         var newLoad = new Load(lastVersion);
@@ -165,7 +165,7 @@ final class BanFilter {
 
         private void readPage(int shardId, byte[] position, int retryCount) {
             var scan = new GroupRequest.Scan(
-                    GroupRequest.Scan.Kind.BAN_CHANGES, shardVersions[shardId], version, position, PAGE_LIMIT);
+                    GroupRequest.Scan.Kind.BAN_CHANGES, shardVersions[shardId], version, position, context.getKnob("banFilterPageLimit", 1, PAGE_LIMIT));
             dispatcher.callGroup(shardId, scan, () -> load != this, response -> {
                 if (load != this) {
                     return;

@@ -105,9 +105,13 @@ final class Traversal {
         }
     }
 
+    ServerContext getContext() {
+        return services.gateway().context();
+    }
+
     private int takeSlice(int remainingCount, boolean isBesideChecks) {
         int maxCount = isBesideChecks ? 2 * BulkQueue.SLICE_COST : MAX_SLICE_NODES;
-        int count = Math.min(remainingCount, Math.clamp(readCount / 2, MIN_SLICE_NODES, maxCount));
+        int count = Math.min(remainingCount, Math.clamp(readCount / 2, getContext().getKnob("searchSliceNodeCount", 1, MIN_SLICE_NODES), maxCount));
         readCount += count;
         return count;
     }
@@ -115,7 +119,7 @@ final class Traversal {
     /** Returns the first page of a node from the cache of a replica on this server, or null. */
     @Nullable
     Neighborhood findLocalNeighborhood(byte[] key, long keyHash, long maxDegree, int pageBytes) {
-        ServerContext context = services.gateway().context();
+        ServerContext context = getContext();
         CachedNeighborhoods cache = localReadCount == MAX_LOCAL_READS
                 ? null
                 : services.localCachesByShard().apply(context.partitioner().getShard(keyHash));
@@ -152,7 +156,7 @@ final class Traversal {
             request.fail(
                     ErrorCode.RESOURCE_EXHAUSTED,
                     "server %d has no memory for the nodes that this search visits; repeat it later, or lower maxVisited=%d"
-                            .formatted(services.gateway().context().serverId(), limits.maxVisited()));
+                            .formatted(getContext().serverId(), limits.maxVisited()));
         }
         return !request.isDone();
     }

@@ -155,6 +155,6 @@ final class LabelLoader {
                 context.partitioner(),
                 shardId,
                 context.settings().heavyThreshold(),
-                context.platform().memory());
+                context.platform().memory()).applyKnobs(context.platform().knobs());
     }
 }

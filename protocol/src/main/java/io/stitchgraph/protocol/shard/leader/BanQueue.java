@@ -237,7 +237,7 @@ final class BanQueue {
         for (Waiter waiter : waiters.values()) {
             round.add(waiter);
             keyCount += 1 + waiter.keys.size() + waiter.receiptKeys.size();
-            if (keyCount >= TARGET_ROUND_KEY_COUNT) {
+            if (keyCount >= context.getKnob("banRoundKeyCount", 2, TARGET_ROUND_KEY_COUNT)) {
                 break;
             }
         }

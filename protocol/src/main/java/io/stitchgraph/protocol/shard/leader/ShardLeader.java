@@ -345,7 +345,7 @@ public final class ShardLeader {
         for (Write write : queuedWrites) {
             batches.add(write.batch());
             byteCount += write.batch().estimateByteCount();
-            if (byteCount >= TARGET_ENTRY_BYTES) {
+            if (byteCount >= context.getKnob("shardEntryBytes", 1024, TARGET_ENTRY_BYTES)) {
                 break;
             }
         }
@@ -391,7 +391,7 @@ public final class ShardLeader {
                 }
             } while (!unreported.isEmpty()
                     && unreported.getFirst().entry().isStage() == isStage
-                    && changes.getLength() < TARGET_REPORT_BYTES);
+                    && changes.getLength() < context.getKnob("reportBytes", 256, TARGET_REPORT_BYTES));
             ShardEntry last = reported.getLast().entry();
             if (firstReportEndIndex == AWAITING_REPORT) {
                 firstReportEndIndex = last.index();

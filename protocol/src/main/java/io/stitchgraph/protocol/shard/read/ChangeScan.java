@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.shard.read;
 
+import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.delta.ChangeEvent;
 import io.stitchgraph.platform.ByteReader;
@@ -23,8 +24,8 @@ final class ChangeScan {
 
     /** The slice has no nextPosition if it has every event up to the scan's version. It is null at a gap in the history. */
     static void readSlice(
+            ServerContext context,
             LabelStore labels,
-            int shardCount,
             GroupRequest.Scan scan,
             Consumer<@Nullable Slice<ChangeEvent>> callback) {
         FeedPosition start = FeedPosition.decode(new ByteReader(scan.position()));
@@ -35,8 +36,8 @@ final class ChangeScan {
         }
         labels.scanBlocks(
                 start.afterVersion(),
-                MAX_DELTA_BYTES,
-                update -> listEvents(update, shardCount, start, scan),
+                context.getKnob("changeScanBytes", 64, MAX_DELTA_BYTES),
+                update -> listEvents(update, context.settings().shardCount(), start, scan),
                 slice -> callback.accept(slice.orElse(null)));
     }
 

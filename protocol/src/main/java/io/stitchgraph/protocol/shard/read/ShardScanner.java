@@ -122,7 +122,7 @@ public final class ShardScanner {
         EdgeStore store = log.getEdgeStore();
         ByteWriter cached = request.priority() == ReadPriority.URGENT
                 ? store.findCachedNeighborhoods(
-                        request.requests().openReader(), request.version(), MAX_NEIGHBORHOOD_BYTES)
+                        request.requests().openReader(), request.version(), context.getKnob("neighborhoodBytes", 1024, MAX_NEIGHBORHOOD_BYTES))
                 : null;
         if (cached != null) {
             sendPayload(caller, Bytes.wrap(cached));
@@ -132,7 +132,7 @@ public final class ShardScanner {
                 request.requests().openReader(),
                 request.version(),
                 request.priority(),
-                MAX_NEIGHBORHOOD_BYTES,
+                context.getKnob("neighborhoodBytes", 1024, MAX_NEIGHBORHOOD_BYTES),
                 result -> sendPayload(caller, result == null ? null : Bytes.wrap(result)));
     }
 
@@ -232,9 +232,7 @@ public final class ShardScanner {
             follower.getLabels()
                     .searchSummary(scan.label(), scan.version(), found -> sendSlice(caller, found, Summary::encode));
         } else if (scan.kind() == GroupRequest.Scan.Kind.CHANGES) {
-            ChangeScan.readSlice(
-                    follower.getLabels(),
-                    context.settings().shardCount(),
+            ChangeScan.readSlice(context, follower.getLabels(),
                     scan,
                     events -> sendSlice(caller, events, ChangeEvent::encode));
         } else if (scan.kind() == GroupRequest.Scan.Kind.SALVAGE) {

@@ -86,7 +86,7 @@ final class BaseJob {
             return;
         }
         writer.runStep();
-        if (writer.getByteCount() < CHUNK_BYTES && !writer.isDone()) {
+        if (writer.getByteCount() < context.getKnob("baseChunkBytes", 256, CHUNK_BYTES) && !writer.isDone()) {
             scheduleStep();
             return;
         }
@@ -102,7 +102,7 @@ final class BaseJob {
     }
 
     private void scanHistory() {
-        labels.readBlocks(checksum.lastVersion(), SCAN_BYTES, this::collectTotals, blocks -> {
+        labels.readBlocks(checksum.lastVersion(), context.getKnob("baseScanBytes", 256, SCAN_BYTES), this::collectTotals, blocks -> {
             if (isClosed) {
                 return;
             }

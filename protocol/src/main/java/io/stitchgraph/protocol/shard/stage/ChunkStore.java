@@ -116,7 +116,7 @@ public final class ChunkStore implements Scrubber.Target {
             stage.tail.add(chunks.get(index));
             stage.tailBytes += chunks.get(index).length;
             stage.chunkCount++;
-            if (stage.tailBytes >= FILE_BYTES) {
+            if (stage.tailBytes >= context.getKnob("chunkFileBytes", 256, FILE_BYTES)) {
                 flushTail(stageId, stage);
             }
         }

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.gateway.lookup;
 
+import io.stitchgraph.platform.Knobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.HeavyUpdate;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class HeavyCacheTest {
     private static final long LABEL = 7;
 
-    private final HeavyCache cache = new HeavyCache(100);
+    private final HeavyCache cache = new HeavyCache(100, Knobs.DEFAULTS);
 
     @Test
     void answersOnlyWithinTheVersionsThatItHasSeen() {

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.gateway.lookup;
 
+import io.stitchgraph.platform.Knobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.LookupResult;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class RecentChangesTest {
     private static final Bytes DIGEST = Bytes.wrap(ChangeDigest.encode(List.of(), new Partitioner(1, 1)));
 
-    private final RecentChanges changes = new RecentChanges();
+    private final RecentChanges changes = new RecentChanges(Knobs.DEFAULTS);
 
     @Test
     void advancesFactsOnlyForwardAndUpToTheLastVersion() {
