@@ -5,5 +5,5 @@
   By the same cause, a retention would have stopped any running import of bans and edges.
 - **Causes.** A finished part is not uploaded again, whatever has happened since. `Stitchgraph-Required-Version`, the checkpoint's probe and the bans' `basedOnVersion` took a 410 for a failure.
 - **Fix.** A load that is done is refused if a removal has followed it. Uploading it again was rejected, because a retried job would bring back what an operator has removed.
-  A required version that a retention has passed is accepted, unless it lies in a gap. Bans fall back to version 0, which yields to every opposite decision.
-- **Test.** `BulkImportClusterTest.refusesTheNameOfAnUndoneLoad` and `acceptsRequiredVersionAndResumesCheckpointAfterRetention`.
+  A required version that a retention has passed is accepted, unless it lies in a gap. Bans and unbans whose version has expired yield to every opposite state, and are reported. Version 0 would do that too, but expires with the first retention.
+- **Test.** `BulkImportClusterTest.refusesTheNameOfAnUndoneLoad` , `loadsRowsOfFailedLoadAfterRetention` and `acceptsRequiredVersionAndResumesCheckpointAfterRetention`.

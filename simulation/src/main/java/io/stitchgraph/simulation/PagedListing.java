@@ -23,7 +23,7 @@ final class PagedListing {
     private final IntSupplier serverIds;
     private final String key;
     private final ListingKind kind;
-    private final ReadMode mode;
+    private ReadMode mode;
     private final int limit;
     private final List<Object> items = new ArrayList<>();
     private @Nullable Page<?> firstPage;
@@ -43,6 +43,18 @@ final class PagedListing {
 
     void startListing() {
         requestPage(new ListingStart.Node(Keys.encodeKey(key), kind == ListingKind.BANNED_MEMBERS, mode));
+    }
+
+    /** Reads the id of the key's component, and lists the members of that id at the same version. */
+    void startListingById() {
+        var _ = client.readComponents(serverIds.getAsInt(), List.of(key), mode, RecordingClient.DEFAULT_TIMEOUT_MILLIS)
+                .addSuccessHandler(result -> {
+                    String componentId = result.nodes().getFirst().componentId();
+                    if (componentId != null) {
+                        mode = new ReadMode.Pinned(result.stamp().version());
+                        requestPage(new ListingStart.ComponentId(componentId, kind == ListingKind.BANNED_MEMBERS, mode));
+                    }
+                });
     }
 
     private void requestPage(ListingStart start) {
@@ -79,7 +91,7 @@ final class PagedListing {
             return;
         }
         Page<T> page = call.getResult();
-        client.checkRead(call, pageMode, page.stamp(), firstPage == null ? List.of(key) : List.of());
+        client.checkRead(call, pageMode, page.stamp(), start instanceof ListingStart.Node ? List.of(key) : List.of());
         if (firstPage == null) {
             firstPage = page;
             client.addAnswer(() -> new History.ListingAnswer(

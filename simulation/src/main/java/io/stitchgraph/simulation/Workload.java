@@ -230,8 +230,16 @@ final class Workload {
 
     private void listComponent() {
         ListingKind kind = drawElement(random, listingKinds);
-        new PagedListing(client, this::drawServerId, drawBanKey(), kind, drawMode(), drawLogUniform(random, 1, 500))
-                .startListing();
+        String key = drawBanKey();
+        ReadMode mode = drawMode();
+        int limit = drawLogUniform(random, 1, 500);
+        var listing = new PagedListing(client, this::drawServerId, key, kind, mode, limit);
+        // The limit decides, so that the other draws of a seed stay the same.
+        if (limit % 2 == 0 && (kind == ListingKind.MEMBERS || kind == ListingKind.BANNED_MEMBERS)) {
+            listing.startListingById();
+        } else {
+            listing.startListing();
+        }
     }
 
     /** For a seed whose faults drop the reverse entries of single replicas. */

@@ -138,6 +138,24 @@ class BulkImportClusterTest {
     }
 
     @Test
+    void loadsRowsOfFailedLoadAfterRetention() throws IOException {
+        String bans = writeFile("bans.csv", "node,banned\npath:1,true\npath:2,true\n");
+        String edges = writePath("edges.csv", 0, 5);
+        try (var proxy = new InterceptingProxy(
+                cluster.getUrls().getFirst(), path -> !path.endsWith("/v1/bans"), 401, "UNAUTHENTICATED")) {
+            runCommand(proxy.getUrl(), "import", "--bulk", "--no-discovery", bans, edges);
+        }
+        client.cancelOperation(client.listOperations().getLast().operationId(), "test");
+        client.writeBans(List.of("path:2"), true);
+        client.writeBans(List.of("path:2"), false);
+        runSuccessfully(cluster, "retain", Long.toString(client.readVersion()), "--yes");
+
+        assertThat(runCommand(cluster, "import", "--bulk", bans, edges).error()).contains("skipped path:2");
+
+        assertThat(client.readComponent("path:0", ReadMode.FRESH).component().bannedCount()).isOne();
+    }
+
+    @Test
     void refusesBanListThatMissesTheClustersNodes() throws IOException {
         client.writeEdges(List.of(new Edge("account:5001", "card:7"), new Edge("account:alice", "card:7")));
         while (client.getStatus().graph().largestComponents().isEmpty()) {

@@ -91,7 +91,7 @@ final class BanWriter {
         return new ExportConflicts(conflicts.version(), List.copyOf(overriddenUnbans), conflicts.keptBans());
     }
 
-    /** Skips each node with an opposite decision after basedOnVersion, or with any if the cluster has lost that version. */
+    /** Skips each node with an opposite decision after basedOnVersion, or in the opposite state if that version is lost or expired. */
     void writeListStates(BanSet bans, List<String> nodes, boolean banned, long basedOnVersion) {
         BanResult result = writeBatches(node -> bans.getState(node).getOptions(), nodes, batch -> {
             try {
@@ -101,10 +101,24 @@ final class BanWriter {
                         && exception.getCode() != ErrorCode.VERSION_EXPIRED) {
                     throw exception;
                 }
-                return changeBans(listClient, batch, banned, 0);
+                return changeUndecidedBans(batch, banned);
             }
         });
         skippedNodes.addAll(result.skippedNodes());
+    }
+
+    private BanResult changeUndecidedBans(Batch batch, boolean banned) {
+        BanStates stored = readStates(exportClient, batch.nodes());
+        Set<String> opposedNodes = Set.copyOf(banned ? stored.unbannedNodes() : stored.bannedNodes());
+        Map<Boolean, List<String>> nodesByIsOpposed =
+                batch.nodes().stream().collect(Collectors.partitioningBy(opposedNodes::contains));
+        List<String> skipped = new ArrayList<>(nodesByIsOpposed.getOrDefault(true, List.of()));
+        List<String> nodes = nodesByIsOpposed.getOrDefault(false, List.of());
+        BanResult result = nodes.isEmpty()
+                ? new BanResult(0, List.of())
+                : changeBans(listClient, new Batch(nodes, batch.options()), banned, stored.version());
+        skipped.addAll(result.skippedNodes());
+        return new BanResult(result.version(), skipped, result.blockedNodes());
     }
 
     /**

@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.gateway.read;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
-import io.stitchgraph.protocol.gateway.call.MetadataBarrier;
 import io.stitchgraph.protocol.gateway.call.Request;
 
 /**
@@ -13,7 +12,7 @@ import io.stitchgraph.protocol.gateway.call.Request;
 public final class VersionCheck {
     private VersionCheck() {}
 
-    /** Also accepts a version that only the end of a restore has skipped, or that a retention has passed. */
+    /** Also accepts a version that only the end of a restore has skipped. */
     public static Request<Long> createRequest(Services services, long version, Callback<Long> callback) {
         var onRead = new Callback<Long>() {
             @Override
@@ -23,22 +22,38 @@ public final class VersionCheck {
 
             @Override
             public void handleFailure(ErrorCode code, String message) {
-                MetadataBarrier barrier = services.metadataBarrier();
-                if (code != ErrorCode.INVALID_ARGUMENT && code != ErrorCode.VERSION_EXPIRED) {
-                    callback.handleFailure(code, message);
-                } else if (barrier.getNewestRecoveryEpochs().isRestoreVersion(version)
-                        || (code == ErrorCode.VERSION_EXPIRED && barrier.findGap(version) == null)) {
+                if (code == ErrorCode.INVALID_ARGUMENT
+                        && services.metadataBarrier().getNewestRecoveryEpochs().isRestoreVersion(version)) {
                     callback.handleSuccess(version);
                 } else {
-                    callback.handleFailure(
-                            ErrorCode.INVALID_ARGUMENT,
-                            code == ErrorCode.INVALID_ARGUMENT
-                                    ? message
-                                    : "version=%d was skipped in a recovery, or precedes this cluster"
-                                            .formatted(version));
+                    callback.handleFailure(code, message);
                 }
             }
         };
         return new Read<>(services, new ReadMode.Pinned(version), Read::complete, onRead).allowDuringRestore();
+    }
+
+    /** Like {@link #createRequest}, but also accepts a version that a retention has passed, which keeps its writes. */
+    public static Request<Long> createWritesRequest(Services services, long version, Callback<Long> callback) {
+        return createRequest(services, version, new Callback<>() {
+            @Override
+            public void handleSuccess(Long checkedVersion) {
+                callback.handleSuccess(version);
+            }
+
+            @Override
+            public void handleFailure(ErrorCode code, String message) {
+                if (code != ErrorCode.VERSION_EXPIRED) {
+                    callback.handleFailure(code, message);
+                } else if (services.metadataBarrier().findGap(version) == null
+                        || services.metadataBarrier().getNewestRecoveryEpochs().isRestoreVersion(version)) {
+                    callback.handleSuccess(version);
+                } else {
+                    callback.handleFailure(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "version=%d was skipped in a recovery, or precedes this cluster".formatted(version));
+                }
+            }
+        });
     }
 }

@@ -40,6 +40,7 @@ public final class Writes {
     private static final int YIELDING_COST_FACTOR = 2;
 
     private final Services services;
+    private final int maxUnslicedCount;
     private final ServerContext context;
     private final Appends appends;
     private final Admission checks;
@@ -47,6 +48,7 @@ public final class Writes {
 
     /** acceptsWrites tests whether this server's replica of a shard is in contact with a leader and a majority. */
     public Writes(Services services, IntPredicate acceptsWrites) {
+        maxUnslicedCount = services.context().getKnob("unslicedItemCount", 16, GraphService.MAX_UNSLICED_ITEMS);
         this.services = services;
         context = services.context();
         appends = new Appends(context, services.dispatcher(), new LogSelector(context, acceptsWrites));
@@ -74,7 +76,7 @@ public final class Writes {
                     itemCount,
                     byteCount,
                     timeoutMillis);
-        } else if (edges.size() <= GraphService.MAX_UNSLICED_ITEMS) {
+        } else if (edges.size() <= maxUnslicedCount) {
             startWrite(
                     batches,
                     new EdgeWrite(services, appends, edges, checkKeys, callback),
@@ -113,7 +115,7 @@ public final class Writes {
                         .toList(),
                 request,
                 onResult);
-        Request<BanResult> write = keys.size() <= GraphService.MAX_UNSLICED_ITEMS
+        Request<BanResult> write = keys.size() <= maxUnslicedCount
                 ? createWrite.apply(keys, callback)
                 : new SlicedWrite<byte[], BanResult>(
                         services,
