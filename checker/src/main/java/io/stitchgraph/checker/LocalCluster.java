@@ -17,15 +17,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Controls the processes and files of a local cluster through the launcher and cluster.json. Single-threaded. */
 final class LocalCluster implements AutoCloseable {
-    private final List<String> commandPrefix;
+    private final List<String> commandPrefix = new ArrayList<>();
     private final Path directory;
     private Path launcher;
 
-    /** @param serverCores the cores of the servers as taskset lists them, or null for those of this process */
-    LocalCluster(Path launcher, @Nullable String serverCores, Path directory) {
-        // In this process's session, a command would get only a fraction of one server's share of those cores.
-        commandPrefix =
-                serverCores == null ? List.of() : List.of("setsid", "--wait", "taskset", "--cpu-list", serverCores);
+    /**
+     * @param serverCores the cores of the servers as taskset lists them, or null for those of this process
+     * @param isConstrained whether the servers get the limits of {@link ConstrainedServers}
+     */
+    LocalCluster(Path launcher, @Nullable String serverCores, boolean isConstrained, Path directory) {
+        if (serverCores != null) {
+            // In this process's session, a command would get only a fraction of one server's share of those cores.
+            commandPrefix.addAll(List.of("setsid", "--wait", "taskset", "--cpu-list", serverCores));
+        }
+        if (isConstrained) {
+            commandPrefix.addAll(ConstrainedServers.COMMAND_PREFIX);
+        }
         this.launcher = launcher;
         this.directory = directory;
     }

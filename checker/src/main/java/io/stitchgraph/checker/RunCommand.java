@@ -73,6 +73,9 @@ final class RunCommand implements Callable<Integer> {
                     "Run the servers on these cores, such as 4-31, so that they cannot starve a checker on the others.")
     private @Nullable String serverCores;
 
+    @Option(names = "--constrained", description = "Give the servers the smallest heap, 512 file descriptors, six shards each and relays.")
+    private boolean isConstrained;
+
     @Mixin
     private LoadOptions load;
 
@@ -88,7 +91,10 @@ final class RunCommand implements Callable<Integer> {
                 directory == null ? Files.createTempDirectory("stitchgraph-history") : Files.createDirectory(directory);
         Path historyFile = outputDirectory.resolve("history.jsonl.gz");
         System.out.println("Recording " + historyFile + " with seed " + seed);
-        var cluster = new LocalCluster(launcher, serverCores, outputDirectory.resolve("cluster"));
+        var cluster = new LocalCluster(launcher, serverCores, isConstrained, outputDirectory.resolve("cluster"));
+        if (isConstrained) {
+            ConstrainedServers.writeConfigs(outputDirectory.resolve("cluster"), serverCount, basePort, seed);
+        }
         try (cluster;
                 var history = new HistoryFile(historyFile)) {
             cluster.runCommand("start", "--servers", serverCount, "--base-port", basePort);

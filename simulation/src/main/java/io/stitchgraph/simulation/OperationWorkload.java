@@ -85,6 +85,16 @@ final class OperationWorkload {
         caller.runLater(Draws.drawMillis(random, 100, 3_000), this::startOperations);
     }
 
+    void startAuditUnlessRunning() {
+        if (runningAuditIds.isEmpty()) {
+            startAudit(ReadMode.FRESH);
+        }
+    }
+
+    void finishAudits() {
+        cluster.waitUntil("the last audit has ended", FINISH_TIMEOUT, runningAuditIds::isEmpty);
+    }
+
     /** Starts no more operations. */
     void stopOperations() {
         isStopped = true;
@@ -108,7 +118,7 @@ final class OperationWorkload {
     /** Audits an idle cluster, and compares the totals with those that the root has kept across the switches. */
     void checkRootTotals() {
         startAudit(ReadMode.FRESH);
-        cluster.waitUntil("the last audit has ended", FINISH_TIMEOUT, runningAuditIds::isEmpty);
+        finishAudits();
         GraphTotals expected = requireNonNull(lastTotals);
         Supplier<ServerStatus.Graph> getGraph =
                 () -> cluster.getStatuses().getFirst().graph();

@@ -20,6 +20,9 @@ final class Simulation {
     private static final Duration LOG_CLOCK_RESOLUTION = Duration.ofNanos(100_000);
     private static final long LARGE_HEAP_BYTES = 1L << 30;
 
+    /** For this long, new operations start beside a {@link BusyPhase}. */
+    private static final Duration BUSY_DURATION = Duration.ofSeconds(5);
+
     private static final Duration FINALIZATION_INTERVAL = Duration.ofSeconds(1);
 
     private static final double UNEVEN_RESTORE_PROBABILITY = 0.2;
@@ -30,6 +33,7 @@ final class Simulation {
     private static final double RETENTION_PROBABILITY = 0.4;
     private static final double TARGETED_FAULTS_PROBABILITY = 0.5;
     private static final double KNOBS_PROBABILITY = 0.5;
+    private static final double BUSY_PROBABILITY = 0.2;
     private static final double LEGACY_RUNS_PROBABILITY = 0.25;
 
     private final SplittableRandom random;
@@ -167,20 +171,40 @@ final class Simulation {
         cluster.getScheduler().runFor(config.duration());
 
         faults.stopFaults();
-        operations.stopOperations();
-        removals.stopRemovals();
         times.stopCalls();
-        retentions.stopRetentions();
-        // The cluster must recover under load, and also without any write to prompt it.
-        cluster.getScheduler().schedule(Draws.drawMillis(random, 1, 3_000).toNanos(), workload::stopCalls);
+        Runnable stopOperations = () -> {
+            operations.stopOperations();
+            removals.stopRemovals();
+            retentions.stopRetentions();
+        };
+        long callNanos = Draws.drawMillis(random, 1, 3_000).toNanos();
+        boolean isBusy = hasExtensions && Draws.drawChance(knobRandom, BUSY_PROBABILITY);
+        if (!isBusy) {
+            stopOperations.run();
+            // The cluster must recover under load, and also without any write to prompt it.
+            cluster.getScheduler().schedule(callNanos, workload::stopCalls);
+        }
         cluster.waitUntil("every placement change is finished", RECOVERY_TIMEOUT, faults::isPlacementSettled);
         cluster.waitUntilReady();
         cluster.waitUntil("all latent damage is repaired", RECOVERY_TIMEOUT, faults::isDamageRepaired);
         cluster.waitUntilReady();
-        workload.stopCalls();
+        var busyPhase = new BusyPhase(cluster, operations, knobRandom);
+        if (isBusy) {
+            busyPhase.start();
+            cluster.getScheduler().runFor(BUSY_DURATION);
+            stopOperations.run();
+        } else {
+            workload.stopCalls();
+        }
         operations.finishOperations();
         removals.finishRemovals();
         Map<String, Long> retentionCounters = retentions.finishRetentions();
+        if (isBusy) {
+            busyPhase.stop();
+            workload.stopCalls();
+            operations.finishAudits();
+            cluster.waitUntilReady();
+        }
         cluster.waitUntil(
                 () -> "these files are deleted: " + LeftoverFiles.listPaths(cluster),
                 RECOVERY_TIMEOUT,
@@ -212,6 +236,7 @@ final class Simulation {
         faults.getFaultCounts().forEach((name, count) -> counters.put("fault_" + name.toLowerCase(Locale.ROOT), count));
         client.countCalls().forEach((name, count) -> counters.put("calls_" + name.toLowerCase(Locale.ROOT), count));
         knobs.getLoweredValues().keySet().forEach(name -> counters.put("knob_" + name, 1L));
+        counters.put("busy_phases", isBusy ? 1L : 0L);
         counters.put("simulated_millis", cluster.getScheduler().getNanoTime() / 1_000_000);
         counters.put("simulated_frames", cluster.getNetwork().getFrameCount());
         return new Result(traceHash, counters);
