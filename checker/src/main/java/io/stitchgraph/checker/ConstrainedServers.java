@@ -25,19 +25,18 @@ final class ConstrainedServers {
         String clusterId = "%016x".formatted(UUID.randomUUID().getMostSignificantBits());
         List<String> addresses = IntStream.range(0, serverCount)
                 .mapToObj(id -> """
-                        {"id": %d, "peerAddress": "127.0.0.1:%d", "url": "http://127.0.0.1:%d", "machine": "local-%d", "zone": "local"}"""
-                        .formatted(id, basePort + serverCount + id, basePort + id, id))
+                        {"id": %d, "peerAddress": "127.0.0.1:%d", "url": "http://127.0.0.1:%d", "machine": "local-%d", "zone": "local"}""".formatted(id, basePort + serverCount + id, basePort + id, id))
                 .toList();
         String settings = """
                 {"hashSeed": %d, "shardCount": %d, "foundingServers": %s, "windowEntryCount": 65536, "heavyThreshold": 65536,
-                 "checkpointBytes": 262144, "relayThreshold": 3, "dedicatedThreshold": 0}"""
-                .formatted(hashSeed, SHARDS_PER_SERVER * serverCount, addresses);
+                 "checkpointBytes": 262144, "relayThreshold": 3, "dedicatedThreshold": 0}""".formatted(hashSeed, SHARDS_PER_SERVER * serverCount, addresses);
         for (int id = 0; id < serverCount; id++) {
             Path serverDirectory = Files.createDirectories(directory.resolve("server-" + id));
             Files.writeString(serverDirectory.resolve("config.json"), """
                     {"formatVersion": 2, "clusterId": "%s", "server": %s, "httpBindAddress": "127.0.0.1:%d", "peerBindAddress": "127.0.0.1:%d",
                      "dataDirectory": "data", "security": null, "placeholderIds": ["null", "undefined", "nan"], "settings": %s}
-                    """.formatted(clusterId, addresses.get(id), basePort + id, basePort + serverCount + id, settings));
+                    """.formatted(
+                            clusterId, addresses.get(id), basePort + id, basePort + serverCount + id, settings));
             Files.writeString(serverDirectory.resolve("server-" + id + ".founding"), clusterId + "\n");
         }
     }

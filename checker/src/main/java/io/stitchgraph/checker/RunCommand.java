@@ -73,7 +73,9 @@ final class RunCommand implements Callable<Integer> {
                     "Run the servers on these cores, such as 4-31, so that they cannot starve a checker on the others.")
     private @Nullable String serverCores;
 
-    @Option(names = "--constrained", description = "Give the servers the smallest heap, 512 file descriptors, six shards each and relays.")
+    @Option(
+            names = "--constrained",
+            description = "Give the servers the smallest heap, 512 file descriptors, six shards each and relays.")
     private boolean isConstrained;
 
     @Mixin

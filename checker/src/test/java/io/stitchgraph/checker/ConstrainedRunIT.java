@@ -15,7 +15,8 @@ class ConstrainedRunIT {
                                 "--short",
                                 "--constrained",
                                 "--faults=PAUSE_OTHER,KILL_ALL,PAUSE_SHARD_MAJORITY,KILL_ALL",
-                                "--launcher=" + Path.of("..", "bin", "stitchgraph").toAbsolutePath(),
+                                "--launcher="
+                                        + Path.of("..", "bin", "stitchgraph").toAbsolutePath(),
                                 "--base-port=" + (Integer.getInteger("checker.basePort", 25_900) + 100)))
                 .isZero();
     }

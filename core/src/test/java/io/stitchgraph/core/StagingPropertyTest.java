@@ -137,7 +137,7 @@ class StagingPropertyTest {
         var index = new LabelIndex(early.partitioner, source.getShardId(), HEAVY_THRESHOLD, TestGraph.MEMORY);
         var loader = new BaseLoader(index, early.partitioner);
         for (var writer = new BaseWriter(source, new LabelBase(version, 0, List.of())); !writer.isDone(); ) {
-            writer.runStep();
+            writer.runStep(1 << 10);
             loader.applyChunk(writer.drainChunk());
         }
         return index;

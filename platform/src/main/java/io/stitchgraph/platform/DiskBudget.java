@@ -32,8 +32,19 @@ public final class DiskBudget {
 
     /** Returns the free bytes beyond the margin and the reservations. */
     public long getSpareBytes() {
+        return getSpareBytes(0);
+    }
+
+    /** Like {@link #getSpareBytes()}, for a job that has reserved ownBytes. */
+    public long getSpareBytes(long ownBytes) {
         Directory.Space space = directory.getSpace();
-        return Math.max(0, space.freeBytes() - computeMarginBytes(space) - reservedBytes);
+        return Math.max(0, space.freeBytes() - computeMarginBytes(space) - reservedBytes + ownBytes);
+    }
+
+    /** Returns the free bytes that a retention may use, so that it can free a disk that refuses edges. It is negative below that level. */
+    public long getRetentionBytes() {
+        Directory.Space space = directory.getSpace();
+        return space.freeBytes() - computeMinFreeBytes(space);
     }
 
     /** Keeps other jobs from counting on the space that one job is about to fill. */

@@ -42,6 +42,7 @@ final class DataUpgrade {
         }
         // This refuses a directory of a later release before any file is opened.
         new MinVersionStore(dataDirectory).openRange(ClusterVersionRange.SUPPORTED);
+        stamps.repairStamp();
         if (!dataDirectory.listNames().contains(MARKER_FILE)) {
             bindFiles(platform, settings, serverId, foundingPlacement);
         } else if (stamps.readStamp() == Messenger.NO_STAMP) {

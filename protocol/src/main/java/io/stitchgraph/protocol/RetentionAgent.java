@@ -1,7 +1,5 @@
 package io.stitchgraph.protocol;
 
-import io.stitchgraph.platform.Directory;
-import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.RetentionMessage;
@@ -73,8 +71,7 @@ final class RetentionAgent {
         long baseBytes = replicas.getShards().values().stream()
                 .mapToLong(shard -> shard.estimateBaseBytes(oldestVersion))
                 .sum();
-        Directory.Space space = context.platform().dataDirectory().getSpace();
-        long missingBytes = baseBytes + DiskBudget.computeMinFreeBytes(space) - space.freeBytes();
+        long missingBytes = baseBytes - context.platform().diskBudget().getRetentionBytes();
         return baseBytes == 0 || missingBytes <= 0
                 ? null
                 : "is out of disk space for the labels of the oldest version, which need about %d MiB more"

@@ -40,7 +40,8 @@ final class BusyPhase {
 
     private void repeatDrain() {
         if (!isStopped) {
-            GraphCluster.Incarnation incarnation = cluster.getIncarnation(Draws.drawElement(random, cluster.getServerIds()));
+            GraphCluster.Incarnation incarnation =
+                    cluster.getIncarnation(Draws.drawElement(random, cluster.getServerIds()));
             incarnation.setDraining(true);
             cluster.getScheduler().schedule(DRAIN_DURATION.toNanos(), () -> incarnation.setDraining(false));
             cluster.getScheduler().schedule(drainInterval.toNanos(), this::repeatDrain);

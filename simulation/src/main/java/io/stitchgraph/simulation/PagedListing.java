@@ -52,7 +52,8 @@ final class PagedListing {
                     String componentId = result.nodes().getFirst().componentId();
                     if (componentId != null) {
                         mode = new ReadMode.Pinned(result.stamp().version());
-                        requestPage(new ListingStart.ComponentId(componentId, kind == ListingKind.BANNED_MEMBERS, mode));
+                        requestPage(
+                                new ListingStart.ComponentId(componentId, kind == ListingKind.BANNED_MEMBERS, mode));
                     }
                 });
     }

@@ -90,7 +90,9 @@ final class Simulation {
                 config.settings(),
                 Math.floorMod(config.settings().hashSeed() >> 8, 3));
         knobRandom = new SplittableRandom(seed).split().split().split();
-        knobs = new SeedKnobs(seed, hasExtensions && Draws.drawChance(knobRandom, KNOBS_PROBABILITY) ? knobRandom.nextDouble(0.1, 0.7) : 0);
+        knobs = new SeedKnobs(
+                seed,
+                hasExtensions && Draws.drawChance(knobRandom, KNOBS_PROBABILITY) ? knobRandom.nextDouble(0.1, 0.7) : 0);
         cluster.setKnobs(knobs);
         client = new RecordingClient(cluster);
         if (config.hasLargeHeap()) {
@@ -114,7 +116,10 @@ final class Simulation {
             return simulation.runPhases();
         } catch (RuntimeException | AssertionError | StackOverflowError failure) {
             long nowMicros = simulation.cluster.getScheduler().getNanoTime() / 1000;
-            throw new SeedFailedException(seed, "micros=" + nowMicros + " " + simulation.config + " knobs=" + simulation.knobs.getLoweredValues(), failure);
+            throw new SeedFailedException(
+                    seed,
+                    "micros=" + nowMicros + " " + simulation.config + " knobs=" + simulation.knobs.getLoweredValues(),
+                    failure);
         }
     }
 
@@ -166,7 +171,8 @@ final class Simulation {
             retentions.startRetentions();
         }
         if (hasExtensions && knobRandom.nextBoolean()) {
-            cluster.getScheduler().schedule(knobRandom.nextLong(config.duration().toNanos()), this::finalizeUpgrade);
+            cluster.getScheduler()
+                    .schedule(knobRandom.nextLong(config.duration().toNanos()), this::finalizeUpgrade);
         }
         cluster.getScheduler().runFor(config.duration());
 
@@ -211,6 +217,9 @@ final class Simulation {
                 () -> LeftoverFiles.listPaths(cluster).isEmpty());
         long feedEventCount = feed == null ? 0 : feed.finishReading().size();
         workload.listNeighborsOfTargets();
+        if (removals.hasStarted()) {
+            workload.listMembersById();
+        }
         new FinalAudit(cluster, client).runAudit();
         if (hasOperations || removals.hasStarted()) {
             operations.checkRootTotals();
@@ -244,7 +253,8 @@ final class Simulation {
 
     /** A cluster that has started at the previous cluster version changes its formats under load and faults. */
     private void finalizeUpgrade() {
-        if (cluster.getStatuses().stream().anyMatch(status -> status.clusterVersion() < ClusterVersionRange.SUPPORTED.max())
+        if (cluster.getStatuses().stream()
+                        .anyMatch(status -> status.clusterVersion() < ClusterVersionRange.SUPPORTED.max())
                 && knobs.getLoweredValues().containsKey(ClusterVersionRange.FIRST_VERSION_KNOB)) {
             var _ = client.<Integer>sendUncheckedCall(
                     "finalizeUpgrade",

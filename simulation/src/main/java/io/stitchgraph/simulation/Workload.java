@@ -258,6 +258,14 @@ final class Workload {
         }
     }
 
+    /** After removals, the list of a component's members may begin with many that have left it. */
+    void listMembersById() {
+        for (int count = 0; count < FINAL_LISTING_COUNT; count++) {
+            new PagedListing(client, this::drawServerId, drawSearchKey(), ListingKind.MEMBERS, ReadMode.FRESH, 100)
+                    .startListingById();
+        }
+    }
+
     private void exportGraph() {
         int shardId = random.nextInt(cluster.getSettings().shardCount());
         ReadMode mode = random.nextBoolean() ? ReadMode.FRESH : drawPinnedMode();

@@ -275,7 +275,7 @@ class MigrationTest {
             script.getServer(serverId).crash();
             Directory directory = script.getServer(serverId).getDisk().openRoot();
             directory.listNames().stream()
-                    .filter(name -> name.startsWith("stamp-"))
+                    .filter(name -> name.startsWith("stamp-") || name.equals("saved-stamp"))
                     .forEach(directory::deleteEntry);
             directory.sync();
         }
@@ -313,5 +313,20 @@ class MigrationTest {
                 assertThat(script.client.waitForCall(read).describeFailure()).contains("UNAVAILABLE", expectedReason);
             }
         }
+    }
+
+    @Test
+    void rejoinsAfterLosingItsEmptyDirectories() {
+        script.writeEdge(0, "a", "b");
+        long stamp = readStamp(2);
+        script.getServer(2).crash();
+        Directory directory = script.getServer(2).getDisk().openRoot();
+        directory.listNames().stream()
+                .filter(name -> name.startsWith("stamp-") || name.startsWith("cluster-version-"))
+                .forEach(directory::deleteEntry);
+
+        script.recoverAndAudit();
+
+        assertThat(readStamp(2)).isEqualTo(stamp);
     }
 }

@@ -152,7 +152,8 @@ class BulkImportClusterTest {
 
         assertThat(runCommand(cluster, "import", "--bulk", bans, edges).error()).contains("skipped path:2");
 
-        assertThat(client.readComponent("path:0", ReadMode.FRESH).component().bannedCount()).isOne();
+        assertThat(client.readComponent("path:0", ReadMode.FRESH).component().bannedCount())
+                .isOne();
     }
 
     @Test

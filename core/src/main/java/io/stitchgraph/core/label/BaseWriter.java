@@ -79,9 +79,12 @@ public final class BaseWriter {
         return chunk;
     }
 
-    /** Examines a bounded number of records, which takes a fraction of a millisecond. */
-    public void runStep() {
-        for (int count = 0; count < STEP_RECORD_COUNT && !isDone(); count++) {
+    /**
+     * Examines a bounded number of records, which takes a fraction of a millisecond. It stops once the chunk has chunkBytes, so that
+     * the chunks depend only on the base.
+     */
+    public void runStep(int chunkBytes) {
+        for (int count = 0; count < STEP_RECORD_COUNT && !isDone() && getByteCount() < chunkBytes; count++) {
             switch (phase) {
                 case SUMMARIES -> writeNextSummary();
                 case FOREST -> writeNextRecord();

@@ -1,6 +1,5 @@
 package io.stitchgraph.core.label;
 
-import io.stitchgraph.platform.Knobs;
 import static io.stitchgraph.core.memory.PagedArena.NULL;
 
 import io.stitchgraph.core.BanChange;
@@ -21,6 +20,7 @@ import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.Prefetcher;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.platform.Memory;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +74,7 @@ public final class LabelIndex {
 
     /** Keeps new readers from delaying a change that waits for earlier ones. */
     private volatile boolean isChangeWaiting;
+
     private int maxSkippedCount = MemberLister.MAX_SKIPPED_RECORDS;
 
     public LabelIndex(Partitioner partitioner, int shardId, int heavyThreshold, Memory memory) {

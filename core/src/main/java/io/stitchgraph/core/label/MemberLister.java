@@ -21,7 +21,13 @@ final class MemberLister {
 
     /** Returns the keys of at most limit members of label at version. */
     static Slice<byte[]> listMembers(
-            LabelForest forest, long label, long version, long baseVersion, byte[] start, int limit, int maxSkippedCount) {
+            LabelForest forest,
+            long label,
+            long version,
+            long baseVersion,
+            byte[] start,
+            int limit,
+            int maxSkippedCount) {
         Position position = Position.decode(start, baseVersion);
         ForestRecords records = forest.getRecords();
         long group = forest.findGroup(label);
@@ -50,8 +56,7 @@ final class MemberLister {
                 writer.writeBytes(key, 0, records.readKey(node, key));
                 keyCount++;
                 lastNode = node;
-            } else if (++skippedCount > maxSkippedCount
-                    && forest.getChains().containsRecord(node)) {
+            } else if (++skippedCount > maxSkippedCount && forest.getChains().containsRecord(node)) {
                 break;
             }
         }

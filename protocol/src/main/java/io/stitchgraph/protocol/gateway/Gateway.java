@@ -266,7 +266,9 @@ public final class Gateway implements GraphService {
         long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes() / context.gatewayCount();
         (isCheck ? reads : batchReads)
                 .startRequest(
-                        keys.size() <= services.context().getKnob("unslicedKeyCount", 2, GraphService.MAX_UNSLICED_ITEMS)
+                        keys.size()
+                                        <= services.context()
+                                                .getKnob("unslicedKeyCount", 2, GraphService.MAX_UNSLICED_ITEMS)
                                 ? ComponentReads.createRead(services, keys, mode, callback)
                                 : ComponentReads.createSlicedRead(services, keys, mode, callback),
                         Admission.computeCost(keys.size(), Admission.countKeyBytes(keys), MAX_READ_COST, byteLimit),

@@ -1,5 +1,9 @@
 package io.stitchgraph.protocol.upgrade;
 
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.message.Messenger;
 import java.util.HexFormat;
@@ -7,11 +11,13 @@ import java.util.List;
 
 /**
  * The stamp of a data directory, and the stamps that it has prepared. Each is the name of an empty subdirectory, so it is
- * created atomically and has no content that could be damaged. Calls block.
+ * created atomically and has no content that could be damaged. Some tools drop empty directories, so a file has a copy of the stamp. Calls block.
  */
 public record StampStore(Directory dataDirectory) {
     private static final String STAMP_PREFIX = "stamp-";
     private static final String PREPARED_PREFIX = "prepared-stamp-";
+    private static final String COPY_NAME = "saved-stamp";
+    private static final int COPY_FORMAT_VERSION = 1;
 
     /** Returns {@link Messenger#NO_STAMP} for a directory of release 0.5.0 or earlier. A stamp is only replaced by a higher one. */
     public long readStamp() {
@@ -22,11 +28,43 @@ public record StampStore(Directory dataDirectory) {
     public void writeStamp(long stamp) {
         String stampName = formatName(STAMP_PREFIX, stamp);
         dataDirectory.openDirectory(stampName);
+        writeCopy(stamp);
         for (String name : dataDirectory.listNames()) {
             if (name.startsWith(PREPARED_PREFIX) || (name.startsWith(STAMP_PREFIX) && !name.equals(stampName))) {
                 dataDirectory.deleteEntry(name);
             }
         }
+    }
+
+    /** Restores a missing stamp from its copy, or the copy from the stamp. */
+    public void repairStamp() {
+        long stamp = readStamp();
+        long copy = readCopy();
+        if (stamp == Messenger.NO_STAMP && copy != Messenger.NO_STAMP) {
+            writeStamp(copy);
+        } else if (stamp != copy) {
+            writeCopy(stamp);
+        }
+    }
+
+    private long readCopy() {
+        try {
+            return dataDirectory.listNames().contains(COPY_NAME)
+                    ? CheckedFiles.readKnownFile(dataDirectory, COPY_NAME, COPY_FORMAT_VERSION, COPY_FORMAT_VERSION)
+                            .reader()
+                            .readLong()
+                    : Messenger.NO_STAMP;
+        } catch (CorruptDataException | DamagedEntryException _) {
+            return Messenger.NO_STAMP;
+        }
+    }
+
+    private void writeCopy(long stamp) {
+        CheckedFiles.writeFile(
+                dataDirectory,
+                COPY_NAME,
+                COPY_FORMAT_VERSION,
+                new ByteWriter().writeLong(stamp).toByteArray());
     }
 
     List<Long> listPreparedStamps() {

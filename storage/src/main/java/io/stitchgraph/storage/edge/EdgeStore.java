@@ -221,6 +221,11 @@ public final class EdgeStore implements AutoCloseable {
         return isReadable() && content.dropHiddenEntries(oldestVersion);
     }
 
+    /** Returns the further disk space that {@link #dropHiddenEntries} needs at most, or 0 if it does not wait for space. */
+    public long estimateMissingPurgeBytes() {
+        return content.estimateMissingPurgeBytes();
+    }
+
     /** Returns the first version that {@link #dropHiddenEntries} has left intact, or 0. */
     public long getOldestVersion() {
         return content.getHistory().retention().startedVersion();

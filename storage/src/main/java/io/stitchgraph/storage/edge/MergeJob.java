@@ -29,7 +29,7 @@ final class MergeJob {
     private final StoreContent content;
     private final Executor worker;
     private final JobPacer pacer;
-    private final long maxFileBytes;
+    private final long addedBytes;
     private final Listener listener;
     private List<FileRun> remainingInputs;
     private FileRun output;
@@ -42,6 +42,7 @@ final class MergeJob {
     private List<Chunk> chunks;
     private List<FileRun> inputs;
     private String fileName = "";
+    private long maxFileBytes;
     private @Nullable DiskFile file;
     private @Nullable RunWriter writer;
     private @Nullable MergeIterator edges;
@@ -69,8 +70,7 @@ final class MergeJob {
         this.chunks = chunks;
         this.omittedIndexes = omittedIndexes;
         this.inputs = inputs;
-        maxFileBytes = content.getMaxFileBytes(
-                chunks.stream().mapToLong(Chunk::getInputBytes).sum());
+        addedBytes = chunks.stream().mapToLong(Chunk::getInputBytes).sum();
         this.listener = listener;
         worker = chunks.isEmpty() ? context.mergeWorker : context.flushWorker;
         remainingInputs = inputs;
@@ -95,6 +95,7 @@ final class MergeJob {
     /** Starts the first or the next output file. Stops without a call of the listener if an input is damaged. */
     void writeNextFile() {
         fileName = context.createFileName();
+        maxFileBytes = content.getMaxFileBytes(addedBytes);
         scheduleStep();
     }
 

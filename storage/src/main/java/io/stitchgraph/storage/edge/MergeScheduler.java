@@ -24,7 +24,7 @@ final class MergeScheduler {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** inputs are the runs as they were at the start. */
-    private record Merge(MergeJob job, List<FileRun> inputs, long reservedBytes) {}
+    private record Merge(MergeJob job, List<FileRun> inputs, long reservedBytes, boolean isPurge) {}
 
     private final StoreContext context;
     private final TaskScope scope;
@@ -106,13 +106,15 @@ final class MergeScheduler {
     private void scheduleFullMerge(long maxExtraBytes) {
         Merge merge = mergesByTier.get(FULL_MERGE);
         Purge purge = content.findPurge(owner);
-        if (content.isPinnedByReader()) {
+        if (content.isPinnedByReader() && (merge == null ? purge == null : !merge.isPurge())) {
             if (merge != null) {
                 cancelMerge(FULL_MERGE);
             }
             postponeFullMerge();
         } else if (merge != null) {
-            if (isFullMergePaused && !content.hasTooManyPinnedBytes()) {
+            if (isFullMergePaused && merge.isPurge() && !hasSpaceForPurge(merge.reservedBytes())) {
+                scheduleRetry();
+            } else if (isFullMergePaused && !content.hasTooManyPinnedBytes()) {
                 isFullMergePaused = false;
                 merge.job().writeNextFile();
             }
@@ -122,8 +124,10 @@ final class MergeScheduler {
             scheduleSoon.run();
         } else if (purge == null && !policy.isFullMergeDue(listUnmergedRuns(), owner.isIdle())) {
             releasePermit();
-        } else if (policy.estimateExtraBytes(listRuns(), content.getRunBytes()) > maxExtraBytes
-                || (purge == null && isFullMergeDeferred())) {
+        } else if (purge != null
+                ? !hasSpaceForPurge(0)
+                : policy.estimateExtraBytes(listRuns(), content.getRunBytes()) > maxExtraBytes
+                        || isFullMergeDeferred()) {
             postponeFullMerge();
         } else if (permitRequest == null) {
             permitRequest = new PermitRequest();
@@ -138,15 +142,29 @@ final class MergeScheduler {
         }
     }
 
+    /**
+     * A purge may free more than it writes, so it needs no estimate: it continues for as long as its next file fits, and keeps its
+     * progress while it waits. It takes nothing from the disk's margin for files that a reader pins.
+     */
+    private boolean hasSpaceForPurge(long reservedBytes) {
+        return !content.lacksSpaceForPurge()
+                && (!content.isPinnedByReader()
+                        || context.diskBudget.getSpareBytes(reservedBytes) >= content.getMaxFileBytes(0));
+    }
+
     /** Limits the mean rate of a server's full merges to the minimum rate of one job, whatever the rate of additions. */
     private boolean isFullMergeDeferred() {
         return context.mergeBudget.areFullMergesDeferred(context.loop.getNanoTime())
                 && policy.canDeferFullMerge(listUnmergedRuns(), owner.isIdle(), context.diskBudget.getSpareBytes());
     }
 
-    /** Nothing reports that a transfer has ended or that the disk has more space, so this polls. */
     private void postponeFullMerge() {
         releasePermit();
+        scheduleRetry();
+    }
+
+    /** Nothing reports that a transfer has ended or that the disk has more space, so this polls. */
+    private void scheduleRetry() {
         if (retryTimer == null) {
             retryTimer = context.loop.schedule(RETRY_NANOS, () -> {
                 retryTimer = null;
@@ -198,7 +216,7 @@ final class MergeScheduler {
                     }
                     content.handleChange(replacedFiles);
                 });
-        var merge = new Merge(job, inputs, policy.estimateExtraBytes(inputs, content.getRunBytes()));
+        var merge = new Merge(job, inputs, policy.estimateExtraBytes(inputs, content.getRunBytes()), purge != null);
         mergesByTier.put(tier, merge);
         context.diskBudget.reserveBytes(merge.reservedBytes());
         context.mergeBudget.reserveHeap(MergeJob.estimateHeapBytes(inputs, context.limits));

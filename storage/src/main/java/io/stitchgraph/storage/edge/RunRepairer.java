@@ -80,16 +80,24 @@ public final class RunRepairer implements CheckpointRepairer {
     @Override
     public byte @Nullable [] createRequest() {
         Loss loss = losses.peekFirst();
-        return loss == null
-                ? null
-                : new ByteWriter()
-                        .writeString(loss.manifestName())
-                        .writeLong(loss.range().minKey())
-                        .writeLong(loss.range().maxKey())
-                        .writeVarint(requireNonNull(manifestsByName.get(loss.manifestName()))
-                                .retention()
-                                .finishedVersion())
-                        .toByteArray();
+        if (loss == null) {
+            return null;
+        }
+        RunManifest manifest = requireNonNull(manifestsByName.get(loss.manifestName()));
+        Retention retention = manifest.retention();
+        // A range of versions tests an entry's first version. If the peer has dropped that, an intact later one here
+        // would return.
+        boolean dropsRange = manifest.removals().stream()
+                .filter(removal -> removal.version() > retention.finishedVersion())
+                .flatMap(removal -> removal.rules().stream())
+                .anyMatch(RemovalRule.VersionRange.class::isInstance);
+        return new ByteWriter()
+                .writeString(loss.manifestName())
+                .writeLong(loss.range().minKey())
+                .writeLong(loss.range().maxKey())
+                .writeVarint(retention.finishedVersion())
+                .writeVarint(dropsRange ? retention.finishedVersion() : retention.startedVersion())
+                .toByteArray();
     }
 
     @Override
@@ -130,11 +138,15 @@ public final class RunRepairer implements CheckpointRepairer {
                     "a checkpoint with a stage or of release 0.3.0 may lack the requested edges");
         }
         var range = new KeyRange(reader.readLong(), reader.readLong());
-        // Entries fit only the rules that they were stored with.
+        // The requester must have the rules for every entry that is sent, and must not need one that a purge has
+        // dropped.
         long finishedVersion = reader.readVarint();
-        if (!manifest.retention().equals(new Retention(finishedVersion, finishedVersion))) {
-            throw new CorruptDataException(
-                    manifest.retention() + " does not match the requester's finishedVersion=" + finishedVersion);
+        // Release 0.6.0 neither sends nor reads the last field.
+        long maxStartedVersion = reader.hasRemaining() ? reader.readVarint() : finishedVersion;
+        if (manifest.retention().finishedVersion() < finishedVersion
+                || manifest.retention().startedVersion() > maxStartedVersion) {
+            throw new CorruptDataException("%s does not fit the requester's finishedVersion=%d and maxStartedVersion=%d"
+                    .formatted(manifest.retention(), finishedVersion, maxStartedVersion));
         }
         return RangePage.readPage(
                 checkpoint, manifest, range, STEPS_PER_PAGE * limits.stepBytes(), partitioner, memory);

@@ -29,6 +29,9 @@ final class StoreContent {
     /** A file's filters pass through the heap when it is written or they are loaded, so it has at most this fraction of it. */
     private static final int HEAP_DIVISOR = 8;
 
+    /** A purge needs space for this many output files, so they shrink on a disk that is nearly full. */
+    private static final int PURGE_FILE_COUNT = 4;
+
     /** addedBytes has the {@link RunSet#getAddedBytes} of each set at the time of the request. */
     private record CheckpointRequest(Map<RunSet, Long> addedBytes, Directory directory, Runnable onDone) {}
 
@@ -44,6 +47,8 @@ final class StoreContent {
 
     private final Deque<CheckpointRequest> checkpointRequests = new ArrayDeque<>();
     private final List<EdgeSnapshot> snapshots = new ArrayList<>();
+    /** Those of snapshots that were open at the end of the last purge, and so keep what it has dropped on the disk. */
+    private final List<EdgeSnapshot> unpurgedSnapshots = new ArrayList<>();
     /** Replaced files that a snapshot may still read. */
     private final List<RunFile> retiredFiles = new ArrayList<>();
 
@@ -144,7 +149,7 @@ final class StoreContent {
                     entry -> rules.dropHiddenVersions(entry, version),
                     () -> dropRules(version));
         }
-        return version <= finishedVersion;
+        return version <= finishedVersion && unpurgedSnapshots.isEmpty();
     }
 
     private void dropRules(long version) {
@@ -177,7 +182,22 @@ final class StoreContent {
     void finishPurgeMerge(Purge mergedPurge) {
         if (purge == mergedPurge && mergedPurge.finishMerge()) {
             purge = null;
+            unpurgedSnapshots.clear();
+            unpurgedSnapshots.addAll(snapshots);
         }
+    }
+
+    /** Returns whether a purge is running, and the disk has no space for its next file. */
+    boolean lacksSpaceForPurge() {
+        return purge != null && context.diskBudget.getRetentionBytes() < Math.min(runBytes, getMaxFileBytes(0));
+    }
+
+    /** Returns the further disk space that a waiting purge needs at most, or 0 if it does not lack any. */
+    long estimateMissingPurgeBytes() {
+        return lacksSpaceForPurge() && pinnedBytes == 0
+                ? context.mergePolicy.estimateExtraBytes(mainSet.listRuns(), runBytes)
+                        - context.diskBudget.getRetentionBytes()
+                : 0;
     }
 
     /** Applies the store's {@link MergeRule} to entry. Thread-safe. */
@@ -242,13 +262,21 @@ final class StoreContent {
 
     /** addedBytes counts too, or a flush that is far larger than the store would write thousands of files. */
     long getMaxFileBytes(long addedBytes) {
-        return Math.min(
+        long maxBytes = Math.min(
                 context.mergePolicy.getMaxFileBytes(runBytes + addedBytes),
                 context.memory.getMaxHeapBytes() / HEAP_DIVISOR);
+        return purge == null
+                ? maxBytes
+                : Math.min(
+                        maxBytes,
+                        Math.max(
+                                context.diskBudget.getRetentionBytes() / PURGE_FILE_COUNT,
+                                context.limits.minFileBytes()));
     }
 
     boolean needsCheckpoint() {
         return pinnedBytes >= getMaxPinnedBytes()
+                || (pinnedBytes > 0 && lacksSpaceForPurge())
                 || (hasPinnedLegacyFile && !mainSet.isMerging())
                 || (pinnedBytes >= Math.max(runBytes / PINNED_AT_REST_DIVISOR, context.limits.chunkBytes())
                         && mainSet.isIdle()
@@ -324,6 +352,7 @@ final class StoreContent {
     }
 
     void releaseSnapshot(EdgeSnapshot snapshot) {
+        unpurgedSnapshots.remove(snapshot);
         if (snapshots.remove(snapshot)) {
             handleChange(List.of());
         }
@@ -386,6 +415,7 @@ final class StoreContent {
         context.runAfterPendingTasks(() -> openFiles.forEach(RunFile::closeFile));
         retiredFiles.clear();
         snapshots.clear();
+        unpurgedSnapshots.clear();
         readableRuns = List.of();
         pinnedBytes = 0;
         hasPinnedLegacyFile = false;

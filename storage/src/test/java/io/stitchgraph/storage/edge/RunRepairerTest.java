@@ -3,6 +3,7 @@ package io.stitchgraph.storage.edge;
 import static io.stitchgraph.storage.edge.EdgeStoreTest.createEdges;
 import static io.stitchgraph.storage.edge.StoreFixture.PARTITIONER;
 import static io.stitchgraph.storage.edge.StoreFixture.SMALL_LIMITS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.CorruptDataException;
@@ -22,6 +23,8 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunRepairerTest {
     private static final String CHECKPOINT = "checkpoint";
@@ -232,5 +235,33 @@ class RunRepairerTest {
         var own = new Replica(1, 4, false);
         own.editor.invertBytes(own.listRunPaths().getFirst(), 0, 16);
         assertThat(own.repairFrom(List.of(new Replica(2, 4, true)))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 60_000})
+    void repairsDuringPurgeFromPeerAtAnyStepOfIt(int peerPurgeMillis) {
+        Replica damaged = createPurgingReplica(1, 200);
+        Replica peer = createPurgingReplica(2, peerPurgeMillis);
+        Retention retention = RunManifest.readFile(damaged.openCheckpoint(), Checkpoints.MANIFEST_NAME)
+                .retention();
+        assertThat(retention.startedVersion()).isGreaterThan(retention.finishedVersion());
+        damaged.editor.deleteFile(damaged.listRunPaths().getLast());
+
+        assertThat(damaged.repairFrom(List.of(peer))).isTrue();
+
+        assertThat(damaged.listRows()).isEqualTo(damaged.rows);
+    }
+
+    private static Replica createPurgingReplica(long seed, int purgeMillis) {
+        return new Replica(seed, fixture -> {
+            Replica.addVersions(fixture, seed, 8, false);
+            fixture.runFor(Duration.ofSeconds(60));
+            fixture.store.addRemoval(
+                    new Removal(9, List.of(new RemovalRule.Nodes(List.of("account:7".getBytes(UTF_8))))));
+            if (purgeMillis > 0) {
+                fixture.store.dropHiddenEntries(9);
+                fixture.runFor(Duration.ofMillis(purgeMillis));
+            }
+        });
     }
 }

@@ -56,8 +56,7 @@ public class SlicedRequest<I, T> extends Request<T> {
 
     @Override
     public final void start() {
-        queue.submitSlice(
-                this, Math.min(1, (startedCount + (double) sliceCost) / items.size()), this::startSlice);
+        queue.submitSlice(this, Math.min(1, (startedCount + (double) sliceCost) / items.size()), this::startSlice);
     }
 
     /** Must run onAccepted, now or later, or else {@link #restartSlices}. */

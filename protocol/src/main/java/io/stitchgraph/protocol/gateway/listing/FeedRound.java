@@ -55,7 +55,10 @@ final class FeedRound {
         int shardCount = services.context().settings().shardCount();
         int scanLimit = Math.min(
                 limit,
-                Math.clamp((long) SCAN_LIMIT_FACTOR * limit / shardCount, services.context().getKnob("feedScanLimit", 1, MIN_SCAN_LIMIT), GroupRequest.Scan.MAX_LIMIT));
+                Math.clamp(
+                        (long) SCAN_LIMIT_FACTOR * limit / shardCount,
+                        services.context().getKnob("feedScanLimit", 1, MIN_SCAN_LIMIT),
+                        GroupRequest.Scan.MAX_LIMIT));
         pendingCount = shardCount;
         for (int shardId = 0; shardId < shardCount; shardId++) {
             FeedPosition shardStart = start.moveToShard(shardId);

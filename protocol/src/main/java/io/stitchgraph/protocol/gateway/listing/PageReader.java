@@ -172,7 +172,9 @@ final class PageReader<T> {
             } else if (isLastPage) {
                 scanCount = Math.max(unlistedCount, GroupRequest.Scan.MAX_SMALL_LIMIT);
             } else {
-                scanCount = isOpen ? missingCount : services.context().getKnob("pageScanLimit", 1, MIN_SCAN_LIMIT) + 4 * expectedCountPerShard;
+                scanCount = isOpen
+                        ? missingCount
+                        : services.context().getKnob("pageScanLimit", 1, MIN_SCAN_LIMIT) + 4 * expectedCountPerShard;
             }
             OpenShard shard = isOpen ? openShards.get(fetches.size()) : OpenShard.createAtStart(unopenedId);
             int scanLimit =
@@ -231,7 +233,8 @@ final class PageReader<T> {
                         .formatted(start.label(), start.version(), listedCount, totalCount));
             }
             read.fail(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
-        } else if (itemCount == limit || sparseRoundCount == services.context().getKnob("sparseRoundCount", 1, MAX_SPARSE_ROUND_COUNT)) {
+        } else if (itemCount == limit
+                || sparseRoundCount == services.context().getKnob("sparseRoundCount", 1, MAX_SPARSE_ROUND_COUNT)) {
             var cursor = new ListingCursor(
                     start.kind(), start.label(), start.version(), listedCount, openShards, minUnopenedShardId);
             sendPage(cursor.format(services.context().partitioner()));

@@ -1,10 +1,10 @@
 package io.stitchgraph.protocol.gateway.lookup;
 
-import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
+import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.protocol.message.StreamMessage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,8 +1,8 @@
 package io.stitchgraph.protocol.gateway.lookup;
 
-import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.core.delta.ChangeDigest;
+import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.StreamMessage;

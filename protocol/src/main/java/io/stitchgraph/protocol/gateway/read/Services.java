@@ -33,7 +33,8 @@ public record Services(
     public static Services create(ServerContext context, VersionSource readVersions) {
         var dispatcher = new Dispatcher(context);
         var checks = new CheckActivity(context);
-        var heavyCache = new HeavyCache(context.settings().heavyThreshold(), context.platform().knobs());
+        var heavyCache = new HeavyCache(
+                context.settings().heavyThreshold(), context.platform().knobs());
         return new Services(
                 context,
                 new EventClock(context),

@@ -165,7 +165,11 @@ final class BanFilter {
 
         private void readPage(int shardId, byte[] position, int retryCount) {
             var scan = new GroupRequest.Scan(
-                    GroupRequest.Scan.Kind.BAN_CHANGES, shardVersions[shardId], version, position, context.getKnob("banFilterPageLimit", 1, PAGE_LIMIT));
+                    GroupRequest.Scan.Kind.BAN_CHANGES,
+                    shardVersions[shardId],
+                    version,
+                    position,
+                    context.getKnob("banFilterPageLimit", 1, PAGE_LIMIT));
             dispatcher.callGroup(shardId, scan, () -> load != this, response -> {
                 if (load != this) {
                     return;

@@ -125,7 +125,9 @@ final class BreadthFirstSearch {
             slice = newSlice;
             sliceStart = parent;
             for (int index = 0; index < count; index++) {
-                newSlice.readFirstPage(nodes.copyKey(sliceStart + index), traversal.getContext().getKnob("searchFirstPageBytes", 64, FIRST_PAGE_BYTES));
+                newSlice.readFirstPage(
+                        nodes.copyKey(sliceStart + index),
+                        traversal.getContext().getKnob("searchFirstPageBytes", 64, FIRST_PAGE_BYTES));
             }
         });
     }
@@ -187,7 +189,10 @@ final class BreadthFirstSearch {
                     expandSlice();
                 }
             });
-            nextPage.readPage(nodes.copyKey(parent), traversal.getContext().getKnob("searchNextPageBytes", 64, NEXT_PAGE_BYTES), position);
+            nextPage.readPage(
+                    nodes.copyKey(parent),
+                    traversal.getContext().getKnob("searchNextPageBytes", 64, NEXT_PAGE_BYTES),
+                    position);
         });
     }
 

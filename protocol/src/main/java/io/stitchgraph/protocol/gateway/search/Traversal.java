@@ -111,7 +111,9 @@ final class Traversal {
 
     private int takeSlice(int remainingCount, boolean isBesideChecks) {
         int maxCount = isBesideChecks ? 2 * BulkQueue.SLICE_COST : MAX_SLICE_NODES;
-        int count = Math.min(remainingCount, Math.clamp(readCount / 2, getContext().getKnob("searchSliceNodeCount", 1, MIN_SLICE_NODES), maxCount));
+        int count = Math.min(
+                remainingCount,
+                Math.clamp(readCount / 2, getContext().getKnob("searchSliceNodeCount", 1, MIN_SLICE_NODES), maxCount));
         readCount += count;
         return count;
     }

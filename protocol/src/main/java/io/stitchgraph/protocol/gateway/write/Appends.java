@@ -128,7 +128,8 @@ final class Appends {
     /** shardId is a result of {@link LogSelector#selectShard}. */
     void addPart(int shardId, Write write, int part) {
         Batch batch = openBatches[shardId];
-        if (batch == null || batch.getBuilder().getByteCount() >= context.getKnob("appendBatchBytes", 256, TARGET_BATCH_BYTES)) {
+        if (batch == null
+                || batch.getBuilder().getByteCount() >= context.getKnob("appendBatchBytes", 256, TARGET_BATCH_BYTES)) {
             batch = new Batch(shardId);
             openBatches[shardId] = batch;
             unsentBatches.add(batch);

@@ -70,7 +70,9 @@ public final class LocalRemoval implements RemovalPlanner {
         long nodeBudget = context.platform().memory().getBudget().getSearchBytes() / 4 / KNOWN_NODE_BYTES;
         // The window scales the limit down in a cluster with tiny settings, so that tests reach both planners.
         int maxChangeCount = Math.min(MAX_CHANGE_COUNT, context.settings().windowEntryCount() / 2);
-        limits = new SplitSearch.Limits((int) Math.min(context.getKnob("plannerNodeCount", 16, MAX_KNOWN_NODE_COUNT), nodeBudget), maxChangeCount);
+        limits = new SplitSearch.Limits(
+                (int) Math.min(context.getKnob("plannerNodeCount", 16, MAX_KNOWN_NODE_COUNT), nodeBudget),
+                maxChangeCount);
         chunkCounts = new int[context.settings().shardCount()];
         inlineChunks = Stream.<List<byte[]>>generate(ArrayList::new)
                 .limit(chunkCounts.length)

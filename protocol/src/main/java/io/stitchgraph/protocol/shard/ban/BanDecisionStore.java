@@ -83,6 +83,11 @@ public final class BanDecisionStore {
         dropObsoleteRecords(createObsoleteTest(), START, onDone);
     }
 
+    /** See {@link EdgeStore#estimateMissingPurgeBytes}. */
+    public long estimateMissingPurgeBytes() {
+        return records.estimateMissingPurgeBytes();
+    }
+
     private void dropObsoleteRecords(BiPredicate<byte[], Long> isObsolete, byte[] position, BooleanConsumer onDone) {
         records.scanEdges(invertVersion(0), position, PURGE_SLICE_RECORD_COUNT, slice -> {
             if (slice == null) {

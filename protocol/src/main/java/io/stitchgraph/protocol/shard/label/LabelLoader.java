@@ -152,9 +152,10 @@ final class LabelLoader {
 
     static LabelIndex createIndex(ServerContext context, int shardId) {
         return new LabelIndex(
-                context.partitioner(),
-                shardId,
-                context.settings().heavyThreshold(),
-                context.platform().memory()).applyKnobs(context.platform().knobs());
+                        context.partitioner(),
+                        shardId,
+                        context.settings().heavyThreshold(),
+                        context.platform().memory())
+                .applyKnobs(context.platform().knobs());
     }
 }

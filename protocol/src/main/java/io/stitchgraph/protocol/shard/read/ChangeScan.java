@@ -1,10 +1,10 @@
 package io.stitchgraph.protocol.shard.read;
 
-import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.delta.ChangeEvent;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.FeedPosition;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.ShardUpdate;

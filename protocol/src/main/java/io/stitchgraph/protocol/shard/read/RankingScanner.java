@@ -59,7 +59,10 @@ public final class RankingScanner {
             return;
         }
         long version = follower.getLabels().getVersion();
-        RankingScan.Result result = scan.runStep(follower.getLabels().getIndex(version), version, context.getKnob("rankingStepLabelCount", 4, STEP_LABEL_COUNT));
+        RankingScan.Result result = scan.runStep(
+                follower.getLabels().getIndex(version),
+                version,
+                context.getKnob("rankingStepLabelCount", 4, STEP_LABEL_COUNT));
         if (result == null) {
             scheduleStep();
         } else {

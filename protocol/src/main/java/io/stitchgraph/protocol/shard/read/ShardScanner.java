@@ -122,7 +122,9 @@ public final class ShardScanner {
         EdgeStore store = log.getEdgeStore();
         ByteWriter cached = request.priority() == ReadPriority.URGENT
                 ? store.findCachedNeighborhoods(
-                        request.requests().openReader(), request.version(), context.getKnob("neighborhoodBytes", 1024, MAX_NEIGHBORHOOD_BYTES))
+                        request.requests().openReader(),
+                        request.version(),
+                        context.getKnob("neighborhoodBytes", 1024, MAX_NEIGHBORHOOD_BYTES))
                 : null;
         if (cached != null) {
             sendPayload(caller, Bytes.wrap(cached));
@@ -232,9 +234,8 @@ public final class ShardScanner {
             follower.getLabels()
                     .searchSummary(scan.label(), scan.version(), found -> sendSlice(caller, found, Summary::encode));
         } else if (scan.kind() == GroupRequest.Scan.Kind.CHANGES) {
-            ChangeScan.readSlice(context, follower.getLabels(),
-                    scan,
-                    events -> sendSlice(caller, events, ChangeEvent::encode));
+            ChangeScan.readSlice(
+                    context, follower.getLabels(), scan, events -> sendSlice(caller, events, ChangeEvent::encode));
         } else if (scan.kind() == GroupRequest.Scan.Kind.SALVAGE) {
             scanSalvage(caller, scan);
         } else if (scan.kind() == GroupRequest.Scan.Kind.UNSHIPPED_EDGES) {

@@ -69,6 +69,9 @@ public final class ShardRetention {
 
     /** Starts what the log's last retention still requires. Called periodically. */
     public void followLog() {
+        if (baseJob != null && baseJob.isOutdated(log.getStages().getRetention())) {
+            dropBaseJob();
+        }
         long oldestVersion = log.getStages().getRetention().oldestVersion();
         if (log.isRestored() && oldestVersion > 0) {
             follower.installBase(log.getStages());
@@ -78,13 +81,18 @@ public final class ShardRetention {
 
     public void stopLeading() {
         if (baseJob != null) {
-            baseJob.close();
-            baseJob = null;
+            baseJob.setLeader(null);
         }
+    }
+
+    private void dropBaseJob() {
+        stopLeading();
+        baseJob = null;
     }
 
     /** Called before the log's state is replaced, possibly by one with older files. */
     public void resetPurge() {
+        dropBaseJob();
         banPurge = new Task();
         filePurge = new Task();
     }
@@ -149,24 +157,33 @@ public final class ShardRetention {
 
     private @Nullable String compactReplica(RetentionMessage.Poll poll, @Nullable StageLeader leader) {
         StageRequest.CommitRetention retention = log.getStages().getRetention();
-        if (baseJob != null && baseJob.isCommittedBy(retention)) {
-            stopLeading();
-        }
         if (labels.getBase().version() < retention.baseVersion()) {
             return follower.lacksMemoryForBase() ? "out of memory for a second label index" : "rebuilding its labels";
         }
         if (retention.oldestVersion() < poll.oldestVersion()) {
-
-            if (leader != null && baseJob == null) {
-                baseJob = new BaseJob(context, labels, leader, retention, poll.oldestVersion());
+            if (leader != null) {
+                if (baseJob == null || baseJob.hasMismatch()) {
+                    long rejectedId = baseJob == null ? 0 : baseJob.getBaseId();
+                    dropBaseJob();
+                    baseJob = new BaseJob(
+                            context, labels, log.getStages().getChunks(), retention, poll.oldestVersion(), rejectedId);
+                }
+                baseJob.setLeader(leader);
             }
             return "writing the labels of the oldest version";
         }
 
         boolean hasDroppedBans = runOnce(banPurge, log.getBanDecisions()::dropObsoleteRecords);
-        return log.getEdgeStore().dropHiddenEntries(retention.oldestVersion()) && hasDroppedBans
-                ? null
-                : "rewriting its edges and bans";
+        if (log.getEdgeStore().dropHiddenEntries(retention.oldestVersion()) && hasDroppedBans) {
+            return null;
+        }
+        long missingBytes = Math.max(
+                log.getEdgeStore().estimateMissingPurgeBytes(),
+                log.getBanDecisions().estimateMissingPurgeBytes());
+        return missingBytes <= 0
+                ? "rewriting its edges and bans"
+                : "out of disk space for rewriting its edges and bans, which needs up to %d MiB more,"
+                        .formatted(Math.ceilDiv(missingBytes, 1 << 20));
     }
 
     /** Returns whether task is done. work passes false if it must be started again. */

@@ -1,11 +1,11 @@
 package io.stitchgraph.protocol.gateway.lookup;
 
-import io.stitchgraph.platform.Knobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.LookupResult;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.delta.ChangeDigest;
+import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.StreamMessage;
