@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The edges, ban changes and bare nodes of an export. */
 public final class ExportReader extends ExportIterator<ExportRecord> {
     private long banChangeCount;
+    private long undatedBanChangeCount;
     private long blockCount;
     private IncrementRecord.@Nullable Start increment;
 
@@ -37,6 +38,11 @@ public final class ExportReader extends ExportIterator<ExportRecord> {
         return banChangeCount;
     }
 
+    /** Returns how many of those have no time. A pinned export omits the times while the root is unavailable. */
+    public long getUndatedBanChangeCount() {
+        return undatedBanChangeCount;
+    }
+
     /** Returns the number of blocks that have been read so far. */
     public long getBlockCount() {
         return blockCount;
@@ -47,6 +53,7 @@ public final class ExportReader extends ExportIterator<ExportRecord> {
         ExportRecord record = ResponseDecoder.decodeExportRecord(line);
         increment = record instanceof IncrementRecord.Start start ? start : increment;
         banChangeCount += record instanceof BanChange ? 1 : 0;
+        undatedBanChangeCount += record instanceof BanChange change && change.time() == null ? 1 : 0;
         blockCount += record instanceof Block ? 1 : 0;
         return record;
     }

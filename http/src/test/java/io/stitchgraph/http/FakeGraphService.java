@@ -3,6 +3,7 @@ package io.stitchgraph.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.VersionedEdge;
@@ -91,6 +92,7 @@ class FakeGraphService implements GraphService {
     volatile Map<Integer, ServerStatus.State> serverStates =
             Map.of(0, ServerStatus.State.UP, 1, ServerStatus.State.UP, 2, ServerStatus.State.UP);
     volatile boolean isExportEndless;
+    volatile boolean hasBanTimes = true;
     volatile ErrorCode failure;
     volatile RestoreStatus restore;
 
@@ -578,7 +580,10 @@ class FakeGraphService implements GraphService {
             List<BanChange> changes = banChanges.stream()
                     .filter(change -> change.version() <= exportVersion)
                     .toList();
-            return new ExportChunk(exportVersion, visible.subList(offset, end), changes, List.of(), List.of(), null);
+            return new ExportChunk(exportVersion, visible.subList(offset, end), changes, List.of(), List.of(), null)
+                    .withBanTimes(changes.stream()
+                            .map(change -> hasBanTimes ? change.version() * 1000 : BanNote.NO_TIME)
+                            .toList());
         }
         byte[] position = ByteBuffer.allocate(4).putInt(end % visible.size()).array();
         return new ExportChunk(

@@ -3,6 +3,7 @@ package io.stitchgraph.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stitchgraph.protocol.api.ErrorCode;
@@ -217,10 +218,21 @@ class GraphCallsTest {
                 .doesNotHaveDuplicates()
                 .startsWith("{'source':'hub:1','target':'account:0','type':'link','version':1}")
                 .endsWith(
-                        "{'node':'hub:1','banned':true,'version':2}",
+                        "{'node':'hub:1','banned':true,'version':2,'time':'1970-01-01T00:00:02.000Z'}",
                         "{'end':true,'version':2,'edgeCount':2500,'clusterId':'test','shardCount':2}");
         client.get("/v1/export?version=0&shard=0")
                 .assertJson("{'end':true,'version':0,'edgeCount':0,'clusterId':'test','shard':0,'shardCount':2}");
+    }
+
+    @Test
+    void omitsTheTimesOfBansOnlyInAPinnedExport() throws Exception {
+        client.post("/v1/bans", "{'nodes':['a'],'banned':true}");
+        server.service.hasBanTimes = false;
+
+        assertThat(client.get("/v1/export?version=1").body())
+                .contains("\"end\":true")
+                .doesNotContain("time");
+        assertThatThrownBy(() -> client.get("/v1/export")).isInstanceOf(IOException.class);
     }
 
     @Test

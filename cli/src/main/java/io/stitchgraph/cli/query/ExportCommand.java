@@ -1,8 +1,10 @@
 package io.stitchgraph.cli.query;
 
 import io.stitchgraph.cli.ConnectionOptions;
+import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.ComponentExportReader;
 import io.stitchgraph.client.ExportIterator;
+import io.stitchgraph.client.ExportReader;
 import io.stitchgraph.client.IncrementPart;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
@@ -117,6 +119,9 @@ public final class ExportCommand implements Callable<Integer> {
 
     private final AtomicLong escapedKeyCount = new AtomicLong();
 
+    /** True if this command has pinned a fresh version itself, so that the servers cannot tell. */
+    private boolean needsBanTimes;
+
     @Override
     public Integer call() throws IOException {
         validateArguments();
@@ -186,7 +191,10 @@ public final class ExportCommand implements Callable<Integer> {
 
     private void exportShards(StitchgraphClient client) throws IOException {
         long exportVersion = version == null ? client.readVersion() : version.resolveVersion(client);
-        int shardCount = client.getStatus().shards().size();
+        ClusterStatus status = client.getStatus();
+        // Releases without a cluster version have no times.
+        needsBanTimes = version == null && status.getClusterVersion() > 0;
+        int shardCount = status.shards().size();
         var itemCount = new AtomicLong();
         OutputFile.createDirectory(outputFile, directory -> {
             try {
@@ -246,6 +254,15 @@ public final class ExportCommand implements Callable<Integer> {
             ExportFormats.writeCsv((ComponentExportReader) reader, writer, output::flush, this::formatCsvKey);
         } else {
             ExportFormats.writeJsonLines(reader, writer, output::flush);
+        }
+        if (content == Content.GRAPH && reader instanceof ExportReader graph && graph.getUndatedBanChangeCount() > 0) {
+            String problem = "the cluster has sent no time for "
+                    + TerminalText.formatCount(graph.getUndatedBanChangeCount(), "ban change")
+                    + ", which it omits while its root is unavailable";
+            if (needsBanTimes) {
+                throw new IOException(problem + "; run the command again, or pass --version to accept that");
+            }
+            output.printNote(problem);
         }
     }
 

@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Forwards one request at a time to a server, so that a test can stop or delay a command before any request. */
 final class InterceptingProxy implements AutoCloseable {
@@ -21,6 +22,7 @@ final class InterceptingProxy implements AutoCloseable {
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final HttpServer server;
+    private volatile UnaryOperator<byte[]> responseFilter = UnaryOperator.identity();
 
     /** @param admitsPath returns false to refuse a request, for which the command sends no retry */
     InterceptingProxy(URI target, Predicate<String> admitsPath) throws IOException {
@@ -51,6 +53,11 @@ final class InterceptingProxy implements AutoCloseable {
         return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     }
 
+    void omitFromResponses(String regex) {
+        responseFilter = body ->
+                new String(body, StandardCharsets.UTF_8).replaceAll(regex, "").getBytes(StandardCharsets.UTF_8);
+    }
+
     /** Waits for the request in progress. */
     @Override
     public void close() {
@@ -74,7 +81,7 @@ final class InterceptingProxy implements AutoCloseable {
                 .getOrDefault(versionHeader, List.of())
                 .forEach(value -> request.header(versionHeader, value));
         HttpResponse<byte[]> response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-        sendResponse(exchange, response.statusCode(), response.body());
+        sendResponse(exchange, response.statusCode(), responseFilter.apply(response.body()));
     }
 
     private static void sendResponse(HttpExchange exchange, int status, byte[] body) throws IOException {

@@ -1,6 +1,7 @@
 package io.stitchgraph.http.endpoint;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.transport.Exchange;
@@ -41,6 +42,9 @@ final class ExportStream {
     private final @Nullable Increment increment;
     private Content content = Content.GRAPH;
 
+    /** Only a pinned export continues without the root's times, since it may be the only way to save the data. */
+    private boolean needsBanTimes;
+
     /** For the last line. A salvage has the highest version of its lines. */
     private long version;
 
@@ -71,6 +75,7 @@ final class ExportStream {
 
     void start(Content requestedContent, ReadMode mode) {
         content = requestedContent;
+        needsBanTimes = content == Content.GRAPH && !(mode instanceof ReadMode.Pinned);
         exchange.<ExportChunk>callService(
                 callback -> {
                     switch (content) {
@@ -131,6 +136,12 @@ final class ExportStream {
 
     private void sendChunk(ExportChunk chunk) {
         exchange.recheckAccess();
+        if (needsBanTimes && chunk.banTimes().contains(BanNote.NO_TIME)) {
+            exchange.fail(new ApiException(
+                    ApiError.UNAVAILABLE,
+                    "the root group, which has the times of the bans, has no reachable majority"));
+            return;
+        }
         itemCount += chunk.edges().size() + chunk.nodes().size();
         version = content == Content.SALVAGE ? Math.max(version, chunk.findMaxVersion()) : chunk.version();
         ExportChunk.Position next = chunk.next();
