@@ -1,6 +1,7 @@
 package io.stitchgraph.core.label;
 
 import static io.stitchgraph.core.memory.PagedArena.NULL;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Labels;
@@ -12,7 +13,7 @@ import io.stitchgraph.core.SummaryReference;
 import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.BitSet;
+import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 
 /**
@@ -41,8 +42,8 @@ public final class BaseWriter {
     private final ForestRecords records;
     private final ByteWriter output = new ByteWriter();
 
-    /** The group records whose label has a record in the base, by page. */
-    private final Long2ObjectOpenHashMap<BitSet> writtenGroups = new Long2ObjectOpenHashMap<>();
+    /** A bit for each group record whose label has a record in the base, by page. They grow with the index, so they are off the heap. */
+    private final Long2ObjectOpenHashMap<MemorySegment> writtenGroups = new Long2ObjectOpenHashMap<>();
 
     private Phase phase = Phase.SUMMARIES;
     private int scannedSequence;
@@ -164,7 +165,7 @@ public final class BaseWriter {
 
     private ByteWriter beginMember(BaseRecord kind, long record) {
         long group = records.isGroup(record) ? record : records.getHeader(record) & ForestRecords.ADDRESS_MASK;
-        getWrittenGroups(group).set(getBitIndex(group));
+        markWritten(group);
         if (records.getLabel(group) != writtenLabel) {
             writtenLabel = records.getLabel(group);
             beginRecord(BaseRecord.LABEL).writeVarint(writtenLabel);
@@ -177,11 +178,19 @@ public final class BaseWriter {
     }
 
     private boolean isWritten(long group) {
-        return getWrittenGroups(group).get(getBitIndex(group));
+        MemorySegment bits = writtenGroups.get(group >>> PagedArena.PAGE_BITS);
+        int bitIndex = getBitIndex(group);
+        return bits != null && (bits.getAtIndex(JAVA_LONG, bitIndex / Long.SIZE) & (1L << bitIndex)) != 0;
     }
 
-    private BitSet getWrittenGroups(long group) {
-        return writtenGroups.computeIfAbsent(group >>> PagedArena.PAGE_BITS, _ -> new BitSet());
+    private void markWritten(long group) {
+        MemorySegment bits = writtenGroups.computeIfAbsent(
+                group >>> PagedArena.PAGE_BITS,
+                _ -> index.getMemory()
+                        .allocateUnshared((1 << (PagedArena.PAGE_BITS - RECORD_ALIGNMENT_BITS)) / Byte.SIZE));
+        int bitIndex = getBitIndex(group);
+        bits.setAtIndex(
+                JAVA_LONG, bitIndex / Long.SIZE, bits.getAtIndex(JAVA_LONG, bitIndex / Long.SIZE) | (1L << bitIndex));
     }
 
     private static int getBitIndex(long group) {

@@ -50,6 +50,7 @@ public final class LabelIndex {
 
     private final Partitioner partitioner;
     private final int shardId;
+    private final Memory memory;
 
     /** A node record is MARKED if the node was ever banned. */
     private final ForestRecords records;
@@ -80,6 +81,7 @@ public final class LabelIndex {
     public LabelIndex(Partitioner partitioner, int shardId, int heavyThreshold, Memory memory) {
         this.partitioner = partitioner;
         this.shardId = shardId;
+        this.memory = memory;
         this.records = new ForestRecords(memory, /* hasAttachments= */ false);
         this.forest = new LabelForest(partitioner, shardId, records, memory, prefetcher);
         this.summaries = new SummaryStore(partitioner.getShardCount(), heavyThreshold, memory);
@@ -109,6 +111,10 @@ public final class LabelIndex {
     /** Returns what has replaced the earliest deltas. The caller must not read at a version before it. */
     public LabelBase getBase() {
         return base;
+    }
+
+    Memory getMemory() {
+        return memory;
     }
 
     void startFromBase(LabelBase newBase) {
