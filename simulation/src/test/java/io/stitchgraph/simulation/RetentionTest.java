@@ -134,6 +134,33 @@ class RetentionTest {
     }
 
     @Test
+    void keepsEveryBlockThatIsUnreadableOnAllReplicasDuringItsCopy() {
+        long oldest = removals.writeEdges(createStar("hub:", 30));
+        for (int index = 0; index < 40; index++) {
+            removals.writeEdges(createStar("later:" + "k".repeat(200) + index + ":", 30));
+        }
+        script.runFor(Duration.ofSeconds(2));
+        script.cluster.getServerIds().forEach(this::injectReadError);
+        runRetention(oldest);
+        restartServers();
+        restartAndAudit();
+    }
+
+    /** The first read of shard 0's history beside its copy makes one block unreadable for 3 s. */
+    private void injectReadError(int serverId) {
+        SimulatedDisk disk = script.getServer(serverId).getDisk();
+        disk.blockReads(path -> {
+            if (path.equals("history/0/deltas")
+                    && !new DiskEditor(disk).listPaths(path + "-.*").isEmpty()) {
+                disk.blockReads(_ -> false);
+                disk.markBlockUnreadable(path, disk.getFileSizes().get(path) / 3);
+                script.cluster.getScheduler().schedule(Duration.ofSeconds(3).toNanos(), disk::clearUnreadableBlocks);
+            }
+            return false;
+        });
+    }
+
+    @Test
     void refusesAFutureVersionAndRepeatsAnEarlierOne() {
         long version = removals.writeEdges(createStar("hub:", 3));
         assertThat(removals.<OperationStatus>callOperations((operations, callback) ->

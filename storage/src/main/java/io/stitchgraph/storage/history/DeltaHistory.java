@@ -123,8 +123,9 @@ public final class DeltaHistory implements AutoCloseable {
             return index.findNextExtent(copiedVersion) == null;
         }
 
-        public long getLastVersion() {
-            return copy.getLastVersion();
+        /** Returns whether the copy has every block up to the history's last. A read error leaves a gap. */
+        public boolean isComplete() {
+            return copy.gaps.isEmpty() && copy.getLastVersion() >= getLastVersion();
         }
 
         /** Makes the copy this history's file, durably. */

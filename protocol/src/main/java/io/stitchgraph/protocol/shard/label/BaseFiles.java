@@ -82,7 +82,7 @@ record BaseFiles(long baseId, int chunkCount) {
     }
 
     /** The snapshot has positions in the history, so it goes before that is replaced. */
-    private static void deleteSnapshot(Directory directory) {
+    static void deleteSnapshot(Directory directory) {
         directory.deleteEntry(SnapshotReader.FILE_NAME);
         directory.sync();
     }

@@ -71,7 +71,7 @@ final class IndexBuilder {
         return replayCost;
     }
 
-    /** @param durableVersion the replica has reported it, so the new index and the copy of the history must reach it */
+    /** @param durableVersion the replica has reported it, so the new index must reach it */
     State runStep(DeltaHistory history, long durableVersion, long maxIndexBytes) {
         if (!isCommitted && index.getMemoryBytes() > maxIndexBytes) {
             abortCopy();
@@ -91,7 +91,7 @@ final class IndexBuilder {
             if (index.getAppliedVersion() < durableVersion) {
                 throw new CorruptDataException("the history has a gap after version=" + index.getAppliedVersion());
             }
-            return isCommitted || commitFiles(history, durableVersion) ? State.CURRENT : State.RUNNING;
+            return isCommitted || commitFiles(history) ? State.CURRENT : State.RUNNING;
         } catch (CorruptDataException | DamagedEntryException failure) {
             LOGGER.warn("The labels of shard {} cannot be rebuilt yet: {}", index.getShardId(), failure.getMessage());
             abortCopy();
@@ -140,7 +140,7 @@ final class IndexBuilder {
     }
 
     /** Returns false while the copy is incomplete. */
-    private boolean commitFiles(DeltaHistory history, long durableVersion) {
+    private boolean commitFiles(DeltaHistory history) {
         LabelBase labelBase = index.getBase();
         if (history.getBaseVersion() < labelBase.version()) {
             if (suffix == null) {
@@ -151,10 +151,13 @@ final class IndexBuilder {
             if (!suffix.copyBlocks(COPY_STEP_BYTES)) {
                 return false;
             }
-            if (suffix.getLastVersion() < durableVersion) {
-                throw new CorruptDataException("the history has lost its end, durableVersion=" + durableVersion);
+            if (!suffix.isComplete()) {
+                throw new CorruptDataException("the copy of the history lacks blocks that are damaged or unreadable");
             }
             base.commitBase(directory, suffix);
+        } else {
+            // An earlier attempt has committed the files, and the old index may have been saved since.
+            BaseFiles.deleteSnapshot(directory);
         }
         isCommitted = true;
         base.deleteReplacedChunks(directory, labelBase.version());

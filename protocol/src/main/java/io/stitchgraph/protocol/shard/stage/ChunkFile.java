@@ -44,7 +44,7 @@ public record ChunkFile(long stageId, int firstIndex, int endIndex) {
         return getNamePrefix(stageId) + firstIndex + "-" + endIndex;
     }
 
-    FileChecksums writeChunks(Directory directory, long binding, List<byte[]> chunks) {
+    public FileChecksums writeChunks(Directory directory, long binding, List<byte[]> chunks) {
         return CheckedFiles.writeParts(directory, getName(), FORMAT_VERSION, chunks.size(), (writer, index) -> {
             if (index == 0) {
                 encode(writer.writeLong(binding));
