@@ -126,7 +126,7 @@ def test_invalid_keys_are_refused_or_skipped(client, create_key):
     assert (result.skipped_edges, result.components[0].size) == ([0, 1, 2], 2)
 
 
-@pytest.mark.parametrize("value", [float("nan"), 7, b"device:1"])
+@pytest.mark.parametrize("value", [None, float("nan"), 7, b"device:1"])
 def test_skip_invalid_skips_keys_and_types_that_are_not_strings(client, create_key, value):
     card = create_key("card")
     edges = [(card, value), (value, card), (card, create_key("account"), value), (card, create_key("device"))]

@@ -1,12 +1,15 @@
 """Behavior that needs scripted servers."""
 
+import asyncio
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
 
-from stitchgraph import Client, ClientOptions, StitchgraphError, UnknownOutcomeError
+from stitchgraph import AsyncClient, Client, ClientOptions, SearchLimits, StitchgraphError, UnknownOutcomeError
 from stitchgraph._schema import stitchgraph_pb2 as schema
 
 
@@ -17,6 +20,7 @@ class StubServer:
         self.cluster_id = cluster_id
         self.responses = list(responses)
         self.requests = []
+        self.authorizations = []
         self.has_request = threading.Event()
         handler = grpc.stream_stream_rpc_method_handler(
             self.answer_requests, schema.Request.FromString, schema.Response.SerializeToString
@@ -27,6 +31,7 @@ class StubServer:
         self.server.start()
 
     def answer_requests(self, requests, context):
+        self.authorizations.append(dict(context.invocation_metadata()).get("authorization"))
         yield schema.Response(routing=schema.Routing(cluster_id=self.cluster_id))
         for request in requests:
             self.requests.append(request)
@@ -135,3 +140,95 @@ def test_refuses_unusable_url_before_it_connects(url):
         Client(url, ClientOptions(token="secret"))
 
     assert "secret" not in str(failure.value)
+
+
+class DataFrame:
+    columns = ("account_id",)
+
+    def __iter__(self):
+        return iter(self.columns)
+
+
+@pytest.mark.parametrize("table", [DataFrame(), {"account_id": ["account:1"]}])
+@pytest.mark.parametrize(
+    "make_call",
+    [
+        lambda client, table: client.ban_nodes(table),
+        lambda client, table: client.unban_nodes(nodes=table),
+        lambda client, table: client.read_components(table),
+        lambda client, table: client.find_path(table),
+        lambda client, table: client.find_path(["a"], SearchLimits(edge_types=table)),
+        lambda client, table: client.write_edges([("a", "b")], check=table),
+    ],
+)
+def test_refuses_a_table_in_place_of_a_column(start_stub, table, make_call):
+    stub = start_stub("ours")
+
+    with Client(stub.url) as client, pytest.raises(TypeError, match="one column"):
+        make_call(client, table)
+    with pytest.raises(TypeError, match="one column"):
+        asyncio.run(make_call(AsyncClient(stub.url), table))
+
+    assert not stub.requests
+
+
+def test_generator_argument_runs_on_the_calling_thread(start_stub):
+    threads = []
+
+    def list_edges():
+        threads.append(threading.current_thread())
+        yield ("a", "b")
+
+    with Client(start_stub("ours").url) as client:
+        client.write_edges(list_edges())
+
+    assert threads == [threading.current_thread()]
+
+
+def test_long_timeout_is_limited_for_each_attempt(start_stub):
+    stub = start_stub("ours")
+
+    with ThreadPoolExecutor(1) as executor, Client(stub.url) as client:
+        assert executor.submit(client.read_version, timeout_seconds=1e9).result(10) == 1
+
+    assert stub.requests[0].timeout_millis <= 60_001
+
+
+def test_retries_with_a_rotated_token(start_stub):
+    stub = start_stub("ours", [{"components": {"version": 1}}, create_error("UNAUTHENTICATED")])
+    tokens = ["old"]
+
+    with Client(stub.url, ClientOptions(token=lambda: tokens[-1])) as client:
+        client.read_version()
+        tokens.append("new")
+        assert client.write_edges([("a", "b")]).version == 1
+        stub.responses.append(create_error("UNAUTHENTICATED"))
+        with pytest.raises(StitchgraphError, match="UNAUTHENTICATED"):
+            client.read_version()
+
+    assert stub.authorizations == ["Bearer old", "Bearer new"]
+
+
+def test_hedges_to_another_server_than_the_silent_one(start_stub):
+    stubs = [start_stub("ours"), start_stub("ours")]
+
+    with Client([stub.url for stub in stubs], ClientOptions(failover_delay_seconds=0.4)) as client:
+        while not all(stub.requests for stub in stubs):
+            client.read_version()
+        # Each silence opens a further stream to the first server.
+        stubs[0].responses = [None] * 100
+        for _ in range(8):
+            assert client.read_version() == 1
+
+
+def test_new_client_after_a_fork_names_the_fork(start_stub):
+    program = f"""
+import os, stitchgraph
+with stitchgraph.Client({start_stub("ours").url!r}) as client:
+    client.read_version()
+os.getpid = lambda: -1  # A real fork can crash gRPC before the client runs.
+stitchgraph.Client("http://127.0.0.1:1").read_version(timeout_seconds=0.1)
+"""
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=60)
+
+    assert "RuntimeError: a Client was used before this process was forked" in result.stderr

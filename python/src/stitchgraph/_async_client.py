@@ -61,9 +61,9 @@ class AsyncClient:
 
         With `nearest_ban`, it also searches from each key of `check`, in edges that may be `max_lag_millis` old.
         """
-        check_nodes = codec.list_keys("check", check)
+        check_nodes = codec.list_items("check", check)
         write = schema.WriteEdges(
-            edges=(codec.encode_edge(edge, skip_invalid) for edge in edges),
+            edges=(codec.encode_edge(edge, skip_invalid) for edge in codec.list_items("edges", edges)),
             check=map(codec.encode_key, check_nodes),
             skip_invalid=skip_invalid,
         )
@@ -139,7 +139,7 @@ class AsyncClient:
         timeout_seconds: float | None = None,
     ) -> ComponentsResult:
         """Reads all of `nodes` at one version."""
-        node_list = codec.list_keys("nodes", nodes)
+        node_list = codec.list_items("nodes", nodes)
         read = schema.ReadComponents(
             nodes=map(codec.encode_key, node_list), mode=codec.encode_read_mode(max_lag_millis, version)
         )
@@ -164,7 +164,7 @@ class AsyncClient:
     ) -> PathResult:
         """Returns a shortest path from any of `nodes` to `target`, or without one to a banned node."""
         search = schema.FindPath(
-            nodes=map(codec.encode_key, codec.list_keys("nodes", nodes)),
+            nodes=map(codec.encode_key, codec.list_items("nodes", nodes)),
             target=None if target is None else codec.encode_key(target),
             limits=codec.encode_limits(limits),
             mode=codec.encode_read_mode(max_lag_millis, version),

@@ -13,6 +13,7 @@ _MIN_BACKOFF_SECONDS = 0.01
 _MAX_BACKOFF_SECONDS = 0.25
 _OVERLOAD_BACKOFF_SECONDS = 0.1
 _MAX_CONCURRENT_ATTEMPTS = 2
+_MAX_ATTEMPT_SECONDS = 60.0
 
 
 class Call:
@@ -28,6 +29,7 @@ class Call:
         self._loop = asyncio.get_running_loop()
         wait_seconds = request.read_changes.wait_millis / 1000  # A healthy server may hold the response this long.
         self._hedge_delay = wait_seconds + min(failover_delay, (deadline - wait_seconds - self._loop.time()) / 2)
+        self._max_attempt_seconds = wait_seconds + _MAX_ATTEMPT_SECONDS
         self._attempts: list[Attempt] = []
         self._next_attempt_time = 0.0
         self._backoff_seconds = 0.0
@@ -79,7 +81,8 @@ class Call:
         stream = self._pool.select_stream([attempt.stream for attempt in self._attempts], self._failed_stream)
         pool_error = self._pool.last_error
         if stream is not None:
-            self._attempts.append(stream.send_request(self._request, self._deadline))
+            attempt_deadline = min(self._deadline, now + self._max_attempt_seconds)
+            self._attempts.append(stream.send_request(self._request, attempt_deadline))
             self._next_attempt_time = now + self._hedge_delay
         elif not self._attempts and pool_error is not None and pool_error.code in REJECTION_CODES:
             raise StitchgraphError(pool_error.code, pool_error.message)
@@ -88,7 +91,8 @@ class Call:
 
     def _handle_failure(self, attempt: Attempt, error: StitchgraphError) -> None:
         self._may_be_stored |= attempt.is_sent and error.code not in REJECTION_CODES
-        if error.code not in TRANSIENT_CODES:
+        has_new_token = error.code == "UNAUTHENTICATED" and self._pool.replace_token(attempt.stream)
+        if error.code not in TRANSIENT_CODES and not has_new_token:
             raise error
         self._last_error = error
         self._failed_stream = attempt.stream

@@ -2,14 +2,19 @@
 
 import asyncio
 import functools
+import inspect
 import os
 import threading
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
+from stitchgraph import _codec as codec
 from stitchgraph._async_client import _DEFAULT_OPTIONS, AsyncClient
 from stitchgraph._errors import StitchgraphError
 from stitchgraph._options import ClientOptions
+
+_COLLECTION_PARAMETERS = frozenset({"edges", "nodes", "check"})
+_THREAD_NAME = "stitchgraph-io"
 
 _loops_by_process_id: dict[int, asyncio.AbstractEventLoop] = {}
 
@@ -20,11 +25,19 @@ _Result = TypeVar("_Result")
 def _make_blocking(
     method: Callable[Concatenate[AsyncClient, _Parameters], Coroutine[Any, Any, _Result]],
 ) -> Callable[Concatenate["Client", _Parameters], _Result]:
+    signature = inspect.signature(method)
+
     @functools.wraps(method)
     def call_method(client: "Client", /, *args: _Parameters.args, **kwargs: _Parameters.kwargs) -> _Result:
+        call = signature.bind(client._async_client, *args, **kwargs)
+        # An iterable may block or call a client, so it must not run on the I/O thread.
+        for name in _COLLECTION_PARAMETERS & call.arguments.keys():
+            call.arguments[name] = codec.list_items(name, call.arguments[name])
+        if threading.current_thread().name == _THREAD_NAME:
+            raise RuntimeError("a token function cannot call a Client, because it runs on the clients' I/O thread")
         with client._lock:
             loop = client._get_loop()
-            future = asyncio.run_coroutine_threadsafe(method(client._async_client, *args, **kwargs), loop)
+            future = asyncio.run_coroutine_threadsafe(method(*call.args, **call.kwargs), loop)
         return future.result()
 
     return call_method
@@ -83,11 +96,16 @@ def _get_shared_loop(process_id: int) -> asyncio.AbstractEventLoop:
 
     grpc.aio has one notification socket for each process. Several event loops race to read it, and log BlockingIOError.
     """
+    if _loops_by_process_id.keys() - {process_id}:
+        raise RuntimeError(
+            "a Client was used before this process was forked, and gRPC's state does not survive a fork;"
+            " make the first call of every client after the fork, or start workers with the method 'spawn'"
+        )
     if process_id not in _loops_by_process_id:
         loop = asyncio.new_event_loop()
         # setdefault is atomic, and a forked process could inherit a lock in its acquired state.
         if _loops_by_process_id.setdefault(process_id, loop) is loop:
-            threading.Thread(target=loop.run_forever, name="stitchgraph", daemon=True).start()
+            threading.Thread(target=loop.run_forever, name=_THREAD_NAME, daemon=True).start()
         else:
             loop.close()
     return _loops_by_process_id[process_id]

@@ -1,8 +1,8 @@
 """Converts between the model and the messages of the stream."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime, timedelta, timezone
-from typing import Any
+from typing import Any, TypeVar
 
 from stitchgraph._errors import StitchgraphError
 from stitchgraph._model import (
@@ -23,6 +23,8 @@ EdgeTuple = Edge | tuple[str | None, str | None] | tuple[str | None, str | None,
 
 _INVALID_UTF8 = b"\xff"
 
+_Item = TypeVar("_Item")
+
 
 def encode_key(key: str | None) -> bytes:
     """Leaves all validation to the server, which refuses or skips an empty key and a lone surrogate."""
@@ -33,25 +35,30 @@ def encode_key(key: str | None) -> bytes:
     return key.encode(errors="surrogatepass")
 
 
-def list_keys(name: str, keys: Iterable[str]) -> list[str]:
-    if isinstance(keys, str):
-        raise TypeError(f"{name}={keys!r} must be a list of str, not one str")
-    return list(keys)
+def list_items(name: str, items: Iterable[_Item]) -> list[_Item]:
+    """Refuses the collections that iterate over something else than their values: characters, or names of columns."""
+    if isinstance(items, str):
+        raise TypeError(f"{name}={items!r} must be a list, not one str")
+    if isinstance(items, Mapping) or hasattr(items, "columns") or getattr(items, "ndim", 1) != 1:
+        raise TypeError(f"{name} must be a list or one column, not a {type(items).__name__}; select its values")
+    return list(items)
 
 
 def encode_edge(edge: EdgeTuple, skip_invalid: bool) -> schema.Edge:
     """With `skip_invalid`, a key or type that is not a str is sent as invalid UTF-8, so the server skips the edge."""
     if not isinstance(edge, tuple | list) or len(edge) not in (2, 3):
         raise TypeError(f"edge={edge!r} must be (source, target) or (source, target, type)")
+    fields = Edge(*edge)
+    if not skip_invalid and not isinstance(fields.type, str):
+        raise TypeError(f"type={fields.type!r} must be a str")
     source, target, edge_type = (
-        _INVALID_UTF8 if skip_invalid and not isinstance(field, str | None) else encode_key(field)
-        for field in Edge(*edge)
+        _INVALID_UTF8 if skip_invalid and not isinstance(field, str) else encode_key(field) for field in fields
     )
     return schema.Edge(source=source, target=target, type=edge_type)
 
 
 def encode_ban_write(nodes: Iterable[str], banned: bool, reason: str | None, reference: str | None) -> schema.WriteBans:
-    keys = map(encode_key, list_keys("nodes", nodes))
+    keys = map(encode_key, list_items("nodes", nodes))
     return schema.WriteBans(nodes=keys, banned=banned, reason=encode_key(reason), reference=encode_key(reference))
 
 
@@ -68,7 +75,7 @@ def encode_read_mode(max_lag_millis: int | None, version: int | None) -> schema.
 
 
 def encode_limits(limits: SearchLimits) -> schema.SearchLimits:
-    edge_types = None if limits.edge_types is None else list_keys("edge_types", limits.edge_types)
+    edge_types = None if limits.edge_types is None else list_items("edge_types", limits.edge_types)
     if edge_types == []:
         raise ValueError("edge_types must have at least one type, or be None for all types")
     return schema.SearchLimits(

@@ -31,6 +31,7 @@ class StreamPool:
         self._routing: schema.Routing | None = None
         self._servers: dict[ServerUrl, schema.Routing.Server] = {}
         self._streams: list[Stream] = []
+        self._duplicate_streams: set[Stream] = set()  # An earlier healthy stream has the same server.
         self._dial_times: dict[ServerUrl, float] = {}
         self._first_answer_time: float | None = None
         self._turns = itertools.count()
@@ -47,13 +48,27 @@ class StreamPool:
         elif self._task.get_loop() is not asyncio.get_running_loop():
             raise RuntimeError("an AsyncClient belongs to the event loop of its first call")
         ranks = {
-            stream: (not stream.is_healthy(), stream is failed_stream)
+            stream: (
+                any(stream.url.is_same_server(busy.url) for busy in busy_streams),
+                not stream.is_healthy(),
+                stream is failed_stream,
+                stream in self._duplicate_streams,
+            )
             for stream in self._streams
             if stream.routing and stream.routing.cluster_id == self.cluster_id
             if stream.is_open() and stream not in busy_streams
         }
         best_streams = [stream for stream, rank in ranks.items() if rank == min(ranks.values())]
         return best_streams[next(self._turns) % len(best_streams)] if best_streams else None
+
+    def replace_token(self, refused_stream: Stream) -> bool:
+        """Returns True if there is a newer token than that of `refused_stream`, and closes the streams with that."""
+        if self._read_token() == refused_stream.token:
+            return False
+        for stream in self._streams:
+            if stream.token == refused_stream.token:
+                stream.close("CONNECTION_FAILED", "its token was replaced")
+        return True
 
     async def close(self) -> None:
         self._is_closed = True
@@ -93,12 +108,21 @@ class StreamPool:
             self.last_error = StitchgraphError("INVALID_ARGUMENT", f"the URLs lead to the clusters {sorted(votes)}")
 
     def _drop_streams(self) -> None:
+        healthy_streams = list(filter(Stream.is_healthy, self._streams))
+        self._duplicate_streams = {
+            later
+            for earlier, later in itertools.combinations(healthy_streams, 2)
+            if later.url.is_same_server(earlier.url)
+        }
         if self.cluster_id is not None:
-            open_streams = sorted(filter(Stream.is_open, self._streams), key=Stream.is_healthy, reverse=True)
+            open_streams = sorted(
+                filter(Stream.is_open, self._streams),
+                key=lambda stream: (stream in self._duplicate_streams, not stream.is_healthy()),
+            )
             for index, stream in enumerate(open_streams):
                 if stream.routing and stream.routing.cluster_id != self.cluster_id:
                     stream.close("CONNECTION_FAILED", f"it belongs to cluster_id={stream.routing.cluster_id}")
-                elif index >= _STREAM_COUNT and stream.is_idle():
+                elif (index >= _STREAM_COUNT or stream in self._duplicate_streams) and stream.is_idle():
                     stream.close("CONNECTION_FAILED", "it was a surplus stream")
         for stream in self._streams:
             self.last_error = stream.error or self.last_error
@@ -124,7 +148,11 @@ class StreamPool:
 
     def _open_streams(self, now: float) -> None:
         healthy_count = sum(map(Stream.is_healthy, self._streams))
-        covered_urls = [stream.url for stream in self._streams if stream.is_healthy() or not stream.is_open()]
+        covered_urls = [
+            stream.url
+            for stream in self._streams
+            if (stream.is_healthy() or not stream.is_open()) and stream not in self._duplicate_streams
+        ]
         urls = [
             url
             for url in dict.fromkeys([*self._servers, *([] if self._servers and healthy_count else self._seed_urls)])
@@ -141,15 +169,18 @@ class StreamPool:
             self._open_stream(url)
 
     def _open_stream(self, url: ServerUrl) -> None:
-        metadata = [] if self.cluster_id is None else [("stitchgraph-cluster-id", self.cluster_id)]
         try:
-            token = self._options.read_token()
-        except Exception as error:  # The caller's function may raise anything.
-            self.last_error = StitchgraphError("UNAUTHENTICATED", f"reading the token has failed: {error}")
+            token = self._read_token()
+        except StitchgraphError as error:
+            self.last_error = error
             return
-        if token is not None:
-            metadata.append(("authorization", f"Bearer {token}"))
-        self._streams.append(Stream(url, self._ca_bytes, metadata, self._has_changed.set))
+        self._streams.append(Stream(url, self._ca_bytes, token, self.cluster_id, self._has_changed.set))
+
+    def _read_token(self) -> str | None:
+        try:
+            return self._options.read_token()
+        except Exception as error:  # The caller's function may raise anything.
+            raise StitchgraphError("UNAUTHENTICATED", f"reading the token has failed: {error}") from None
 
     def _is_avoided(self, url: ServerUrl) -> bool:
         return url in self._servers and self._servers[url].avoid

@@ -42,10 +42,12 @@ class Stream:
         self,
         url: ServerUrl,
         ca_bytes: bytes | None,
-        metadata: Sequence[tuple[str, str]],
+        token: str | None,
+        cluster_id: str | None,
         on_change: Callable[[], None],
     ) -> None:
         self.url = url
+        self.token = token
         self.routing: schema.Routing | None = None  # None until the stream is open.
         self.error: StitchgraphError | None = None  # Why the stream has ended.
         self._on_change = on_change
@@ -56,6 +58,9 @@ class Stream:
         self._is_avoided = False
         self._close_timer: asyncio.TimerHandle | None = None
         self._start_close_timer(_OPEN_TIMEOUT_SECONDS)
+        metadata = [] if cluster_id is None else [("stitchgraph-cluster-id", cluster_id)]
+        if token is not None:
+            metadata.append(("authorization", f"Bearer {token}"))
         self.task = self._loop.create_task(self._receive_responses(ca_bytes, metadata))
 
     def is_open(self) -> bool:
