@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
@@ -32,8 +33,7 @@ final class BadRecords {
     void reportRecords(@Nullable ErrantRecordReporter reporter) {
         List<Future<Void>> reports = new ArrayList<>();
         for (SinkRecord record : records) {
-            var error = new DataException(describeRecord(record) + ": "
-                    + Objects.requireNonNull(errorsByRecord.get(record)).getMessage());
+            var error = new DataException(describeRecord(record));
             if (reporter == null) {
                 throw new DataException(
                         error.getMessage()
@@ -53,8 +53,13 @@ final class BadRecords {
         }
     }
 
-    static String describeRecord(SinkRecord record) {
+    String describeRecords() {
+        return records.stream().map(this::describeRecord).collect(Collectors.joining("; "));
+    }
+
+    private String describeRecord(SinkRecord record) {
         return "topic=" + record.originalTopic() + " partition=" + record.originalKafkaPartition() + " offset="
-                + record.originalKafkaOffset();
+                + record.originalKafkaOffset() + ": "
+                + Objects.requireNonNull(errorsByRecord.get(record)).getMessage();
     }
 }

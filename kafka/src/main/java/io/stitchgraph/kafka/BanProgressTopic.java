@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the {@link BanProgress} of each source partition in a compacted topic. Owned by the task's thread.
@@ -87,7 +89,7 @@ final class BanProgressTopic implements AutoCloseable {
     private final Admin admin;
     private final KafkaConsumer<String, String> consumer;
     private final Map<String, String> valuesByKey = new HashMap<>();
-    private boolean isTopicChecked;
+    private @Nullable Uuid checkedTopicId;
 
     BanProgressTopic(SinkConfig config) {
         clientProperties = config.originalsWithPrefix(SinkConfig.KAFKA_PREFIX);
@@ -103,14 +105,11 @@ final class BanProgressTopic implements AutoCloseable {
         admin = Admin.create(clientProperties);
     }
 
-    /** The progress is that for the topic's id and for clusterId, so it starts anew if either has been replaced. */
-    Lease acquireLease(TopicPartition source, String clusterId) {
-        if (!isTopicChecked) {
-            prepareTopic();
-            isTopicChecked = true;
-        }
-        String key = String.join(
-                "/", connectorName, clusterId, readTopicId(source.topic()).toString(), source.toString());
+    /** The progress is that for sourceTopicId and for clusterId, so it starts anew if either has been replaced. */
+    Lease acquireLease(TopicPartition source, Uuid sourceTopicId, String clusterId) {
+        prepareTopic();
+        String sourceSuffix = "/" + sourceTopicId + "/" + source;
+        String key = connectorName + "/" + clusterId + sourceSuffix;
         Map<String, Object> properties = new HashMap<>(clientProperties);
         properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "stitchgraph-" + key);
         properties.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_TIMEOUT_MILLIS);
@@ -119,7 +118,12 @@ final class BanProgressTopic implements AutoCloseable {
             producer.initTransactions();
             readToEnd();
             String value = valuesByKey.get(key);
-            return new Lease(producer, key, value == null ? BanProgress.NONE : BanProgress.decode(value));
+            return new Lease(
+                    producer,
+                    key,
+                    value == null
+                            ? BanProgress.createInitial(findSentEndOffset(sourceSuffix))
+                            : BanProgress.decode(value));
         } catch (RuntimeException e) {
             producer.close(Duration.ZERO);
             throw e;
@@ -133,11 +137,29 @@ final class BanProgressTopic implements AutoCloseable {
         }
     }
 
+    /** Returns how far this connector has sent a source partition to any cluster. */
+    private long findSentEndOffset(String sourceSuffix) {
+        Pattern keyPattern = Pattern.compile(Pattern.quote(connectorName) + "/[^/]+" + Pattern.quote(sourceSuffix));
+        return valuesByKey.entrySet().stream()
+                .filter(entry -> entry.getKey() != null
+                        && entry.getValue() != null
+                        && keyPattern.matcher(entry.getKey()).matches())
+                .mapToLong(entry -> BanProgress.decode(entry.getValue()).sentEndOffset())
+                .max()
+                .orElse(0);
+    }
+
+    /** A topic that was deleted meanwhile is created again, unless the brokers have done that with another policy. */
     private void prepareTopic() {
+        Uuid topicId;
         try {
-            readTopicId(partition.topic());
+            topicId = readTopicId(partition.topic());
         } catch (UnknownTopicOrPartitionException e) {
             createTopic();
+            topicId = readTopicId(partition.topic());
+        }
+        if (topicId.equals(checkedTopicId)) {
+            return;
         }
         var resource = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
         ConfigEntry policy = Objects.requireNonNull(
@@ -148,6 +170,8 @@ final class BanProgressTopic implements AutoCloseable {
             throw new ConnectException(SinkConfig.PROGRESS_TOPIC + "=" + partition.topic() + " has cleanup.policy="
                     + policy.value() + ", but needs cleanup.policy=compact");
         }
+        consumer.seekToBeginning(List.of(partition));
+        checkedTopicId = topicId;
     }
 
     private void createTopic() {
@@ -164,7 +188,7 @@ final class BanProgressTopic implements AutoCloseable {
         }
     }
 
-    private Uuid readTopicId(String topic) {
+    Uuid readTopicId(String topic) {
         return Objects.requireNonNull(
                         awaitResult(admin.describeTopics(List.of(topic)).allTopicNames())
                                 .get(topic))

@@ -1,20 +1,17 @@
 package io.stitchgraph.kafka;
 
-import static io.stitchgraph.kafka.RecordWriter.awaitResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stitchgraph.client.BanResult;
 import io.stitchgraph.client.ClusterBinding;
-import io.stitchgraph.client.ErrorCode;
-import io.stitchgraph.client.ReadMode;
-import io.stitchgraph.client.Stitchgraph;
-import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.kafka.BanProgressTopic.Lease;
+import io.stitchgraph.kafka.BanSender.Item;
 import io.stitchgraph.kafka.RecordMapper.BanChange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,9 +19,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -37,31 +34,31 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A batch is a range of offsets with one change for each node. The writer reads a fresh version, records it durably
  * with the range, and only then sends the batch. A redelivered record below that range is skipped. One inside it is sent
- * with the recorded version and the same idempotency key, so the cluster keeps any later decision.
+ * with the recorded version and the same idempotency key, so the cluster keeps any later decision. An offset
+ * stands for one record only while the topic keeps its id and the partition is not truncated, so the writer checks both.
  */
 final class BanRecordWriter implements RecordWriter {
     private static final Logger LOG = LoggerFactory.getLogger(BanRecordWriter.class);
     private static final int MAX_BATCH_RECORD_COUNT = 500;
 
-    private record Item(SinkRecord record, BanChange change) {
-        long getOffset() {
-            return record.originalKafkaOffset();
-        }
-    }
-
-    private final Stitchgraph client;
+    private final StitchgraphClient client;
     private final ClusterBinding binding;
     private final RecordMapper mapper;
     private final BanProgressTopic progressTopic;
     private final @Nullable ErrantRecordReporter reporter;
     private final Map<TopicPartition, Lease> leases = new HashMap<>();
+    private final SourceTopics sourceTopics;
+    private final Set<TopicPartition> partitionsToRewind = new HashSet<>();
+
+    /** True if the last call has failed after it had established the topics of its records, which the worker now repeats. */
+    private boolean isRetry;
 
     /** The invalid records of the last call if it failed, so that its repeats do not report them again. */
     private final Set<SinkRecord> reportedRecords = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** binding is that of client, which must have had a response before the first record. */
     BanRecordWriter(
-            Stitchgraph client,
+            StitchgraphClient client,
             ClusterBinding binding,
             RecordMapper mapper,
             BanProgressTopic progressTopic,
@@ -71,17 +68,38 @@ final class BanRecordWriter implements RecordWriter {
         this.mapper = mapper;
         this.progressTopic = progressTopic;
         this.reporter = reporter;
+        sourceTopics = new SourceTopics(progressTopic::readTopicId);
+    }
+
+    @Override
+    public void openPartitions(Collection<TopicPartition> partitions) {
+        sourceTopics.addPartitions(partitions);
+        try {
+            rewindReplacedPartitions();
+        } catch (KafkaException e) {
+            // A failure here would stop the task. The next write reads the ids, and retries or stops.
+            LOG.warn("Could not read the ids of the topics of {}: {}", partitions, e.getMessage());
+        }
     }
 
     @Override
     public void writeRecords(Collection<SinkRecord> records) {
+        if (!isRetry) {
+            sourceTopics.addPartitions(
+                    records.stream().map(RecordWriter::getPartition).toList());
+            rewindReplacedPartitions();
+            isRetry = true;
+        }
         Map<TopicPartition, List<Item>> itemsByPartition = new LinkedHashMap<>();
         var badRecords = new BadRecords();
         for (SinkRecord record : records) {
+            TopicPartition partition = RecordWriter.getPartition(record);
+            if (partitionsToRewind.contains(partition)) {
+                continue;
+            }
             try {
                 BanChange change = mapper.mapBanChange(record.value());
                 if (change != null) {
-                    var partition = new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
                     itemsByPartition
                             .computeIfAbsent(partition, ignored -> new ArrayList<>())
                             .add(new Item(record, change));
@@ -99,73 +117,145 @@ final class BanRecordWriter implements RecordWriter {
             try {
                 writePartition(partition, items);
             } catch (RuntimeException e) {
-                releasePartitions(List.of(partition));
+                closeLeases(List.of(partition));
                 throw e;
             }
         });
         reportedRecords.clear();
+        isRetry = false;
+    }
+
+    @Override
+    public Set<TopicPartition> takePartitionsToRewind() {
+        Set<TopicPartition> partitions = Set.copyOf(partitionsToRewind);
+        partitionsToRewind.clear();
+        return partitions;
     }
 
     @Override
     public void releasePartitions(Collection<TopicPartition> partitions) {
-        partitions.stream().map(leases::remove).filter(Objects::nonNull).forEach(Lease::close);
+        closeLeases(partitions);
+        sourceTopics.removePartitions(partitions);
     }
 
     @Override
     public void close() {
-        releasePartitions(List.copyOf(leases.keySet()));
+        closeLeases(List.copyOf(leases.keySet()));
         progressTopic.close();
     }
 
-    private void writePartition(TopicPartition partition, List<Item> allItems) {
-        Lease lease = getLease(partition, allItems.get(0).getOffset());
+    private void closeLeases(Collection<TopicPartition> partitions) {
+        partitions.stream().map(leases::remove).filter(Objects::nonNull).forEach(Lease::close);
+    }
+
+    /** The records in hand may be from either topic, and the consumer may have passed the new one's first records. */
+    private void rewindReplacedPartitions() {
+        for (TopicPartition partition : sourceTopics.refreshIds()) {
+            LOG.warn("The topic of {} was deleted and created again, so it is read from its start", partition);
+            closeLeases(List.of(partition));
+            partitionsToRewind.add(partition);
+        }
+    }
+
+    private void writePartition(TopicPartition partition, List<Item> items) {
+        Lease lease = getLease(partition, items.get(0).getOffset());
+        List<Item> earlierItems = items.stream()
+                .takeWhile(item -> !lease.getProgress().isReplacement(item.record()))
+                .toList();
+        writeItems(partition, lease, earlierItems);
+        if (earlierItems.size() < items.size()) {
+            long offset = items.get(earlierItems.size()).getOffset();
+            LOG.warn("{} was truncated, and has new records from offset={}", partition, offset);
+            lease.writeProgress(lease.getProgress().truncateAt(offset));
+            writeItems(partition, lease, items.subList(earlierItems.size(), items.size()));
+        }
+    }
+
+    private void writeItems(TopicPartition partition, Lease lease, List<Item> allItems) {
         long appliedEndOffset = lease.getProgress().appliedEndOffset();
         List<Item> items = allItems.stream()
                 .filter(item -> item.getOffset() >= appliedEndOffset)
                 .toList();
-        if (items.size() < allItems.size()) {
+        List<Item> omittedItems = allItems.stream()
+                .filter(item -> lease.getProgress().hasOmitted(item.record()))
+                .toList();
+        int skippedCount = allItems.size() - items.size() - omittedItems.size();
+        if (skippedCount > 0) {
             LOG.info(
                     "Skipped {} redelivered ban changes of {} below offset={}",
-                    allItems.size() - items.size(),
+                    skippedCount,
                     partition,
                     appliedEndOffset);
         }
+        writeOmittedItems(lease, omittedItems);
         if (items.isEmpty()) {
             return;
         }
         for (int index = 0; index < items.size(); ) {
-            BanProgress progress = lease.getProgress();
-            long startOffset = items.get(index).getOffset();
-            boolean isRepeated = startOffset < progress.sentEndOffset();
-            List<Item> batch = selectBatch(
-                    items.subList(index, items.size()), isRepeated ? progress.sentEndOffset() : Long.MAX_VALUE);
-            if (!isRepeated) {
-                progress = new BanProgress(startOffset, computeEndOffset(batch), client.readVersion());
-                lease.writeProgress(progress);
-            }
-            String idempotencyKey = UUID.nameUUIDFromBytes(
-                            (lease.getKey() + "@" + progress.sentEndOffset()).getBytes(UTF_8))
-                    .toString();
-            sendBatch(
-                    batch,
-                    isRepeated ? selectUsableVersion(progress.basedOnVersion()) : progress.basedOnVersion(),
-                    idempotencyKey);
-            index += batch.size();
+            index += writeBatch(lease, items.subList(index, items.size()));
         }
-        BanProgress progress = lease.getProgress();
-        lease.writeProgress(
-                new BanProgress(computeEndOffset(items), progress.sentEndOffset(), progress.basedOnVersion()));
+        lease.writeProgress(lease.getProgress().withAppliedEndOffset(computeEndOffset(items)));
     }
 
-    /** Offsets also go back when a topic is deleted and created again, which a new lease detects. */
+    /** Later records have overtaken items, so they are based on version 0, and yield to every opposite decision. */
+    private void writeOmittedItems(Lease lease, List<Item> items) {
+        for (int index = 0; index < items.size(); ) {
+            List<Item> batch = selectBatch(items.subList(index, items.size()), Long.MAX_VALUE);
+            BanSender sender = createSender(lease, computeEndOffset(batch));
+            sender.repeatBatch(batch, 0);
+            sender.refusedRecords.reportRecords(reporter);
+            sender.skippedRecords.reportRecords(reporter);
+            index += batch.size();
+        }
+    }
+
+    private BanSender createSender(Lease lease, long endOffset) {
+        return new BanSender(
+                client,
+                UUID.nameUUIDFromBytes((lease.getKey() + "@" + endOffset).getBytes(UTF_8))
+                        .toString());
+    }
+
+    /** Writes the first batch of items, and returns its size. */
+    private int writeBatch(Lease lease, List<Item> items) {
+        BanProgress progress = lease.getProgress();
+        boolean isRepeated = items.get(0).getOffset() < progress.sentEndOffset();
+        List<Item> batch = selectBatch(items, isRepeated ? progress.sentEndOffset() : Long.MAX_VALUE);
+        if (!isRepeated) {
+            progress = progress.withBatch(batch.stream().map(Item::record).toList(), client.readVersion());
+            lease.writeProgress(progress);
+        }
+        BanSender sender = createSender(lease, progress.sentEndOffset());
+        List<Item> currentItems = sender.dropOutdatedReplays(batch, progress.start());
+        if (isRepeated) {
+            sender.repeatBatch(currentItems, progress.basedOnVersion());
+        } else {
+            sender.sendBatch(currentItems, progress.basedOnVersion());
+        }
+        sender.refusedRecords.reportRecords(reporter);
+        try {
+            sender.skippedRecords.reportRecords(reporter);
+        } catch (ConnectException e) {
+            // The task's failure is the report. Without this progress, every restart would fail at the same records.
+            lease.writeProgress(progress.withAppliedEndOffset(computeEndOffset(batch)));
+            throw new ConnectException(
+                    "skipped " + sender.skippedRecords.describeRecords()
+                            + "; a restart of the task continues after them",
+                    e);
+        }
+        return batch.size();
+    }
+
+    /** If the offsets go back, another task may have had the partition, and a new lease reads its progress. */
     private Lease getLease(TopicPartition partition, long firstOffset) {
         Lease lease = leases.get(partition);
         if (lease != null && firstOffset < lease.getProgress().appliedEndOffset()) {
-            releasePartitions(List.of(partition));
+            closeLeases(List.of(partition));
         }
         return leases.computeIfAbsent(
                 partition,
-                ignored -> progressTopic.acquireLease(partition, Objects.requireNonNull(binding.getClusterId())));
+                ignored -> progressTopic.acquireLease(
+                        partition, sourceTopics.getTopicId(partition), Objects.requireNonNull(binding.getClusterId())));
     }
 
     /** Returns the longest prefix of items below endOffset that has no two different changes of one node. */
@@ -182,69 +272,5 @@ final class BanRecordWriter implements RecordWriter {
 
     private static long computeEndOffset(List<Item> items) {
         return items.get(items.size() - 1).getOffset() + 1;
-    }
-
-    /** If the cluster has lost or expired version, returns 0, which yields to every opposite decision. */
-    private long selectUsableVersion(long version) {
-        try {
-            client.readComponents(List.of(), ReadMode.pinned(version));
-            return version;
-        } catch (StitchgraphException e) {
-            if (e.getCode() != ErrorCode.INVALID_ARGUMENT && e.getCode() != ErrorCode.VERSION_EXPIRED) {
-                throw e;
-            }
-            return 0;
-        }
-    }
-
-    private void sendBatch(List<Item> batch, long basedOnVersion, String idempotencyKey) {
-        var badRecords = new BadRecords();
-        Collection<List<Item>> groups = batch.stream()
-                .collect(Collectors.groupingBy(
-                        item -> List.of(item.change().banned(), item.change().options())))
-                .values();
-        sendGroups(List.copyOf(groups), basedOnVersion, idempotencyKey, badRecords);
-        badRecords.reportRecords(reporter);
-    }
-
-    /** Sends one request for each group. The cluster refuses a whole request for one node, so those are then sent alone. */
-    private void sendGroups(
-            List<List<Item>> groups, long basedOnVersion, String idempotencyKey, BadRecords badRecords) {
-        List<CompletableFuture<BanResult>> results = groups.stream()
-                .map(group -> client.async()
-                        .changeBans(
-                                group.stream().map(item -> item.change().node()).toList(),
-                                group.get(0).change().banned(),
-                                basedOnVersion,
-                                group.get(0).change().options().withIdempotencyKey(idempotencyKey)))
-                .toList();
-        for (int index = 0; index < groups.size(); index++) {
-            List<Item> group = groups.get(index);
-            try {
-                handleSkippedNodes(group, awaitResult(results.get(index)), badRecords);
-            } catch (StitchgraphException e) {
-                if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
-                    throw e;
-                } else if (group.size() == 1) {
-                    badRecords.addRecord(group.get(0).record(), e);
-                } else {
-                    sendGroups(group.stream().map(List::of).toList(), basedOnVersion, idempotencyKey, badRecords);
-                }
-            }
-        }
-    }
-
-    private static void handleSkippedNodes(List<Item> group, BanResult result, BadRecords badRecords) {
-        Set<String> skippedNodes = Set.copyOf(result.skippedNodes());
-        Set<String> blockedNodes = Set.copyOf(result.blockedNodes());
-        for (Item item : group) {
-            if (blockedNodes.contains(item.change().node())) {
-                badRecords.addRecord(item.record(), new DataException("the node is blocked"));
-            } else if (skippedNodes.contains(item.change().node())) {
-                LOG.warn(
-                        "Skipped the ban change at {}: its node has a later opposite decision",
-                        BadRecords.describeRecord(item.record()));
-            }
-        }
     }
 }

@@ -2,18 +2,25 @@ package io.stitchgraph.kafka;
 
 import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.kafka.RecordFields.Cell;
 import io.stitchgraph.keys.KeyValidator;
 import io.stitchgraph.mapping.BooleanCells;
+import io.stitchgraph.mapping.ChangeEvents;
+import io.stitchgraph.mapping.ColumnKinds;
 import io.stitchgraph.mapping.KeyColumn;
 import io.stitchgraph.mapping.KeySpelling;
 import io.stitchgraph.mapping.Link;
 import io.stitchgraph.mapping.RowLinker;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,9 +38,17 @@ final class RecordMapper {
     private final KeyColumn[] keyColumns;
     private final Set<String> prefixes = new HashSet<>();
     private final Set<String> checkedFields = new HashSet<>();
+
+    /** The kinds that the names of the key fields without a prefix state. */
+    private final Map<String, String> kindsByBareField = new HashMap<>();
+
+    /** The only one of those kinds whose ids may be numbers: the first that has had one. */
+    private @Nullable String numberedKind;
+
     private final KeyValidator validator;
     private final boolean skipsMissingCells;
     private final boolean hasVerbatimKeys;
+    private final boolean mayReplaceNull;
     private final String defaultType;
 
     // Each of these is empty if no field has that role.
@@ -66,11 +81,16 @@ final class RecordMapper {
             Link key = keys.get(index);
             keyColumns[index] = new KeyColumn(index, key.prefix(), key.type());
             keyFields.add(key.column());
+            String kind = ColumnKinds.findIdKind(key.column());
+            if (key.prefix() == null && kind != null) {
+                kindsByBareField.put(key.column(), kind);
+            }
             prefixes.add(Objects.requireNonNullElse(key.prefix(), ""));
         }
         validator = new KeyValidator(config.getList(SinkConfig.PLACEHOLDER_IDS));
         skipsMissingCells = config.getBoolean(SinkConfig.SKIP_MISSING) || !links.isEmpty();
         hasVerbatimKeys = config.getBoolean(SinkConfig.VERBATIM_KEYS);
+        mayReplaceNull = config.mayReplaceNull();
         defaultType = config.getString(SinkConfig.TYPE, Edge.DEFAULT_TYPE);
         typeField = config.getString(
                 SinkConfig.TYPE_COLUMN, links.isEmpty() && config.getString(SinkConfig.TYPE) == null ? "type" : "");
@@ -88,9 +108,9 @@ final class RecordMapper {
         if (value == null) {
             return;
         }
-        String[] cells = readKeyCells(value);
-        String typeCell = readCell(value, typeField);
-        String typeError = typeCell.isEmpty() ? null : KeyValidator.findTypeError(typeCell);
+        Cell[] cells = readKeyCells(value);
+        String typeCell = readCell(value, typeField).formatText();
+        String typeError = typeCell.isEmpty() ? null : ChangeEvents.findTypeError(typeCell);
         if (typeError != null) {
             throw new DataException("the field '" + typeField + "' " + typeError);
         }
@@ -99,11 +119,12 @@ final class RecordMapper {
             edgeConsumer.accept(new Edge(createValidKey(0, cells), createValidKey(1, cells), rowType));
             return;
         }
+        List<String> texts = Arrays.stream(cells).map(Cell::formatText).toList();
         List<String> errors = new ArrayList<>();
-        RowLinker.linkCells(keyColumns, index -> cells[index], validator, new RowLinker.Listener<RuntimeException>() {
+        RowLinker.linkCells(keyColumns, texts::get, validator, new RowLinker.Listener<RuntimeException>() {
             @Override
             public boolean checkKey(KeyColumn column, String key) {
-                String error = findKeyError(column.index(), key);
+                String error = findKeyError(cells[column.index()], key);
                 if (error != null) {
                     errors.add(error);
                 }
@@ -131,36 +152,36 @@ final class RecordMapper {
         if (value == null) {
             return null;
         }
-        String[] cells = readKeyCells(value);
-        if (skipsMissingCells && validator.hasPlaceholderId(keyColumns[0].createKey(cells[0]))) {
+        Cell[] cells = readKeyCells(value);
+        if (skipsMissingCells && validator.hasPlaceholderId(keyColumns[0].createKey(cells[0].formatText()))) {
             return null;
         }
-        Boolean isBanned =
-                bannedField.isEmpty() ? Boolean.TRUE : BooleanCells.parseBanState(readCell(value, bannedField));
-        if (isBanned == null) {
-            throw new DataException("the field '" + bannedField + "' must be true or false, yes or no, or 1 or 0");
-        }
+        boolean isBanned = bannedField.isEmpty() || readBanState(value);
         BanOptions options = BanOptions.NONE
                 .withReason(readNoteText(value, reasonField))
                 .withReference(readNoteText(value, referenceField));
         return new BanChange(createValidKey(0, cells), isBanned, options);
     }
 
-    private String[] readKeyCells(Object value) {
+    private Cell[] readKeyCells(Object value) {
         if (!RecordFields.hasFields(value)) {
             throw new DataException("the value must be an object with fields, but is a "
                     + value.getClass().getSimpleName() + "; check value.converter");
         }
-        String[] cells = new String[keyColumns.length];
+        String deletionField = RecordFields.findDeletionField(value);
+        if (deletionField != null) {
+            throw new DataException(ChangeEvents.describeDeletion(deletionField));
+        }
+        Cell[] cells = new Cell[keyColumns.length];
         boolean hasKeyField = false;
         for (int index = 0; index < cells.length; index++) {
             String field = keyFields.get(index);
-            String cell = RecordFields.findCell(value, field);
+            Cell cell = RecordFields.findCell(value, field);
             if (checkedFields.add(field) && cell == null) {
                 LOG.warn("The first record lacks the key field '{}'. Check its name unless it is optional.", field);
             }
             hasKeyField |= cell != null;
-            cells[index] = Objects.requireNonNullElse(cell, "");
+            cells[index] = cell != null ? cell : new Cell(field, null, null);
         }
         if (!hasKeyField) {
             throw new DataException("the value has none of the key fields " + keyFields);
@@ -168,32 +189,72 @@ final class RecordMapper {
         return cells;
     }
 
-    private static String readCell(Object value, String field) {
-        return field.isEmpty() ? "" : Objects.requireNonNullElse(RecordFields.findCell(value, field), "");
+    private static Cell readCell(Object value, String field) {
+        Cell cell = field.isEmpty() ? null : RecordFields.findCell(value, field);
+        return cell != null ? cell : new Cell(field, null, null);
+    }
+
+    private boolean readBanState(Object value) {
+        Cell cell = readCell(value, bannedField);
+        Boolean isBanned = BooleanCells.parseBanState(cell.formatText());
+        if (isBanned == null) {
+            throw new DataException("the field '" + bannedField + "' must be true or false, yes or no, or 1 or 0");
+        }
+        if (mayReplaceNull && cell.isDefaultOfOptionalField()) {
+            throw new DataException(describeDefault(cell));
+        }
+        return isBanned;
+    }
+
+    private static String describeDefault(Cell cell) {
+        return "the field '" + cell.path() + "' has its schema's default, which the converter also gives for null; set"
+                + " value.converter and " + SinkConfig.REPLACE_NULL_WITH_DEFAULT
+                + "=false in the connector's properties";
     }
 
     private static @Nullable String readNoteText(Object value, String field) {
-        return field.isEmpty() ? null : BanOptions.normalizeText(RecordFields.findFreeText(value, field));
+        return BanOptions.normalizeText(
+                ChangeEvents.findAvailableText(readCell(value, field).formatFreeText()));
     }
 
-    private String createValidKey(int index, String[] cells) {
-        String key = keyColumns[index].createKey(cells[index]);
-        String error = findKeyError(index, key);
+    private String createValidKey(int index, Cell[] cells) {
+        String key = keyColumns[index].createKey(cells[index].formatText());
+        String error = findKeyError(cells[index], key);
         if (error != null) {
             throw new DataException(error);
         }
         return key;
     }
 
-    private @Nullable String findKeyError(int index, String key) {
+    private @Nullable String findKeyError(Cell cell, String key) {
         String error = validator.findKeyError(key);
         if (error != null) {
-            return "the key in the field '" + keyFields.get(index) + "' " + error;
+            return "the key in the field '" + cell.path() + "' " + error;
+        }
+        if (cell.value() instanceof Boolean) {
+            return "in the field '" + cell.path() + "', a key is a boolean; send null for a missing value";
+        }
+        if (mayReplaceNull && cell.isDefaultOfOptionalField()) {
+            return describeDefault(cell);
+        }
+        String kind = kindsByBareField.get(cell.path());
+        if (kind != null && StringUtils.isNumeric(key)) {
+            numberedKind = Objects.requireNonNullElse(numberedKind, kind);
+            if (!kind.equals(numberedKind)) {
+                return "the field '" + cell.path() + "' has " + kind
+                        + " numbers without a prefix, which would share their" + " keys with the " + numberedKind
+                        + " numbers; give each field a prefix, or an empty one if no id names two things";
+            }
+        }
+        if (!hasVerbatimKeys && cell.mayBeTruncated()) {
+            return "the field '" + cell.path()
+                    + "' may be an id above 2^63 - 1 that the converter has truncated; send it" + " as a string ("
+                    + SinkConfig.VERBATIM_KEYS + "=true accepts it)";
         }
         KeySpelling.Defect defect = hasVerbatimKeys ? null : KeySpelling.findDefect(key, prefixes::contains);
         return defect == null
                 ? null
-                : "in the field '" + keyFields.get(index) + "', " + defect.reason() + " (" + SinkConfig.VERBATIM_KEYS
+                : "in the field '" + cell.path() + "', " + defect.reason() + " (" + SinkConfig.VERBATIM_KEYS
                         + "=true accepts it)";
     }
 }

@@ -56,6 +56,8 @@ final class SinkConfig extends AbstractConfig {
     static final String PROGRESS_TOPIC = PREFIX + "progress.topic";
     static final String KAFKA_PREFIX = PREFIX + "kafka.";
     static final String BOOTSTRAP_SERVERS = KAFKA_PREFIX + "bootstrap.servers";
+    static final String REPLACE_NULL_WITH_DEFAULT = "value.converter.replace.null.with.default";
+    static final String ISOLATION_LEVEL = "consumer.override.isolation.level";
 
     private static final List<String> EDGE_PROPERTIES =
             List.of(SOURCE_COLUMN, SOURCE_PREFIX, TARGET_COLUMN, TARGET_PREFIX, LINKS, TYPE, TYPE_COLUMN);
@@ -120,6 +122,20 @@ final class SinkConfig extends AbstractConfig {
         return String.valueOf(originals().get("name"));
     }
 
+    /**
+     * Returns false only if the connector's properties make its converter keep a null in a field with a default. The worker
+     * ignores them without the connector's own value.converter, and does not show a task its own.
+     */
+    boolean mayReplaceNull() {
+        return originals().get("value.converter") == null
+                || !(hasValue(REPLACE_NULL_WITH_DEFAULT, "false")
+                        || hasValue("value.converter.ignore.default.for.nullables", "true"));
+    }
+
+    private boolean hasValue(String name, String value) {
+        return String.valueOf(originals().get(name)).trim().equalsIgnoreCase(value);
+    }
+
     ClusterBinding createClusterBinding() {
         String clusterId = getString(CLUSTER_ID);
         return clusterId == null ? new ClusterBinding() : new ClusterBinding(clusterId);
@@ -152,6 +168,18 @@ final class SinkConfig extends AbstractConfig {
                 // Connect shows errors only for defined properties.
                 errors.put(URLS, "the property " + name + " is unknown");
             }
+        }
+        if ("".equals(getString(CLUSTER_ID))) {
+            errors.put(CLUSTER_ID, CLUSTER_ID + " must not be empty; omit it to use the cluster of " + URLS);
+        }
+        if (hasValue("errors.tolerance", "all")
+                && String.valueOf(originals().getOrDefault("errors.deadletterqueue.topic.name", ""))
+                        .isBlank()
+                && !hasValue("errors.log.enable", "true")) {
+            errors.put(
+                    URLS,
+                    "errors.tolerance=all needs errors.deadletterqueue.topic.name or errors.log.enable=true, or the worker"
+                            + " drops a record that it cannot convert without a trace");
         }
         boolean isBanList = getBoolean(BANS);
         for (String name : isBanList ? EDGE_PROPERTIES : BAN_PROPERTIES) {

@@ -4,8 +4,13 @@ import io.stitchgraph.client.ClusterBinding;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -13,6 +18,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -27,6 +36,23 @@ public final class StitchgraphSinkTask extends SinkTask {
 
     /** The delay of a retry, and the period at which an idle task checks its unacknowledged requests. */
     private static final long RETRY_DELAY_MILLIS = 500;
+
+    /** Kafka's errors that last until someone changes a setting. */
+    private static final List<Class<? extends KafkaException>> PERMANENT_ERRORS = List.of(
+            ConnectException.class,
+            ConfigException.class,
+            AuthenticationException.class,
+            AuthorizationException.class,
+            InvalidTopicException.class,
+            InvalidTxnTimeoutException.class,
+            PolicyViolationException.class,
+            UnsupportedVersionException.class);
+
+    /**
+     * The partitions whose offsets in the worker may be past records that this task has not accepted. A rebalance makes
+     * the worker drop a refused batch but not its offsets, which it adopts after the next put, even an empty one.
+     */
+    private final Set<TopicPartition> uncommittablePartitions = new HashSet<>();
 
     private @Nullable StitchgraphClient client;
     private @Nullable RecordWriter writer;
@@ -44,6 +70,12 @@ public final class StitchgraphSinkTask extends SinkTask {
         if (!errors.isEmpty()) {
             throw new ConfigException(String.join("; ", errors));
         }
+        if (!properties.containsKey(SinkConfig.ISOLATION_LEVEL)) {
+            LOG.warn(
+                    "The records of aborted transactions are applied, unless the connector has {}=read_committed or the worker"
+                            + " has consumer.isolation.level=read_committed",
+                    SinkConfig.ISOLATION_LEVEL);
+        }
         ClusterBinding binding = config.createClusterBinding();
         var mapper = new RecordMapper(config);
         client = new StitchgraphClient(config.createClientOptions().setClusterBinding(binding));
@@ -54,8 +86,16 @@ public final class StitchgraphSinkTask extends SinkTask {
     }
 
     @Override
+    public void open(Collection<TopicPartition> partitions) {
+        Objects.requireNonNull(writer).openPartitions(partitions);
+    }
+
+    @Override
     public void put(Collection<SinkRecord> records) {
         RecordWriter startedWriter = Objects.requireNonNull(writer);
+        Set<TopicPartition> partitions =
+                records.stream().map(RecordWriter::getPartition).collect(Collectors.toSet());
+        uncommittablePartitions.addAll(partitions);
         try {
             if (!isConnected) {
                 // The client learns its cluster's id and the other servers.
@@ -70,17 +110,26 @@ public final class StitchgraphSinkTask extends SinkTask {
             context.timeout(RETRY_DELAY_MILLIS);
             throw new RetriableException(e.getMessage(), e);
         }
+        uncommittablePartitions.removeAll(partitions);
+        for (TopicPartition partition : startedWriter.takePartitionsToRewind()) {
+            uncommittablePartitions.add(partition);
+            if (context.assignment().contains(partition)) {
+                context.offset(partition, 0);
+            }
+        }
         if (startedWriter.hasUnacknowledgedRecords()) {
             context.timeout(RETRY_DELAY_MILLIS);
         }
     }
 
-    /** currentOffsets covers the records of each put that has returned. After a failure, the next put retries or throws. */
+    /** After a failure, the next put retries or throws. */
     @Override
     public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> currentOffsets) {
         try {
             Objects.requireNonNull(writer).flushRecords();
-            return currentOffsets;
+            Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(currentOffsets);
+            offsets.keySet().removeAll(uncommittablePartitions);
+            return offsets;
         } catch (StitchgraphException | ConnectException e) {
             LOG.warn("No offset is committed, because records are unacknowledged: {}", e.getMessage());
             return Map.of();
@@ -108,9 +157,6 @@ public final class StitchgraphSinkTask extends SinkTask {
             return !clusterError.getCode().isRejection();
         }
         return ExceptionUtils.getThrowableList(error).stream()
-                .noneMatch(cause -> cause instanceof ConnectException
-                        || cause instanceof ConfigException
-                        || cause instanceof AuthenticationException
-                        || cause instanceof AuthorizationException);
+                .noneMatch(cause -> PERMANENT_ERRORS.stream().anyMatch(type -> type.isInstance(cause)));
     }
 }

@@ -3,9 +3,11 @@ package io.stitchgraph.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.ClusterBinding;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,12 +15,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -191,17 +202,160 @@ class BanRedeliveryIT {
     void appliesRecordsOfRecreatedTopic() throws Exception {
         BanRecordWriter writer = createWriter(reporter);
         writer.writeRecords(List.of(createRecord(0, "a", true)));
-        broker.admin.deleteTopics(List.of(topic)).all().get();
-        broker.createTopic(topic, 1);
-        ChildProcess.waitUntil(
-                "the broker knows the topic",
-                () -> !broker.admin
-                        .describeTopics(List.of(topic))
-                        .allTopicNames()
-                        .get()
-                        .isEmpty());
-        writer.writeRecords(List.of(createRecord(0, "b", true)));
+        recreateTopic();
+
+        // The consumer's position has carried over to the new topic.
+        writer.writeRecords(List.of(createRecord(1, "c", true)));
+        assertThat(writer.takePartitionsToRewind()).containsExactly(new TopicPartition(topic, 0));
+        writer.writeRecords(List.of(createRecord(0, "b", true), createRecord(1, "c", true)));
+
+        assertThat(selectBanned("a", "b", "c")).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void keepsRetriedRecordsOutOfProgressOfRecreatedTopic() throws Exception {
+        var isFailing = new AtomicBoolean(true);
+        BanRecordWriter writer = createWriter((record, error) -> {
+            if (isFailing.getAndSet(false)) {
+                throw new TimeoutException("scripted");
+            }
+            return reporter.report(record, error);
+        });
+        List<SinkRecord> records = List.of(createRecord(100, "a", true), createRecord(101, "guest", true));
+        assertThatThrownBy(() -> writer.writeRecords(records)).hasMessage("scripted");
+        recreateTopic();
+        writer.writeRecords(records);
+
+        createWriter(reporter).writeRecords(List.of(createRecord(0, "b", true)));
+
         assertThat(selectBanned("a", "b")).containsExactly("a", "b");
+    }
+
+    @Test
+    void appliesRecordsThatReuseOffsetsOfTruncatedPartition() {
+        BanRecordWriter writer = createWriter(reporter);
+        writer.writeRecords(LongStream.range(0, 300)
+                .mapToObj(offset -> createTimedBan(offset, "a", 1000 + offset))
+                .toList());
+        writeDecision("a", false);
+
+        writer.writeRecords(List.of(createTimedBan(298, "a", 1298), createTimedBan(299, "backdated", 5)));
+        createWriter(reporter)
+                .writeRecords(
+                        List.of(createTimedBan(0, "a", 1000), createTimedBan(1, "b", 2000), createTimedBan(2, "c", 9)));
+
+        assertThat(selectBanned("a", "backdated", "b", "c")).containsExactly("backdated", "b", "c");
+    }
+
+    @Test
+    void appliesOrReportsRecordsThatConsumerHadPassed() {
+        BanRecordWriter writer = createWriter(reporter);
+        List<SinkRecord> records = List.of(
+                createTimedBan(0, "a", 10),
+                createTimedBan(1, "b", 11),
+                createTimedBan(2, "c", 12),
+                createTimedBan(3, "d", 13),
+                createTimedBan(4, "e", 14));
+        writer.writeRecords(List.of(records.get(2)));
+        writer.writeRecords(List.of(records.get(4)));
+        writeDecision("b", true);
+        writeDecision("b", false);
+        writeDecision("c", false);
+
+        writer.writeRecords(records);
+
+        assertThat(selectBanned("a", "b", "c", "d", "e")).containsExactly("a", "d", "e");
+        assertThat(reportedOffsets).containsExactly(1L);
+    }
+
+    @Test
+    void keepsDecisionsThatClusterHasCopiedFromEarlierOne() {
+        try (var progressTopic = new BanProgressTopic(new SinkConfig(properties));
+                var lease = progressTopic.acquireLease(
+                        new TopicPartition(topic, 0), progressTopic.readTopicId(topic), "earlier")) {
+            lease.writeProgress(BanProgress.decode("3 3 7"));
+        }
+        writeDecision("a", true);
+        writeDecision("c", true);
+
+        createWriter(reporter)
+                .writeRecords(List.of(
+                        createRecord(0, "a", false),
+                        createRecord(1, "b", true),
+                        createRecord(2, "b", false),
+                        createRecord(3, "c", false)));
+
+        assertThat(selectBanned("a", "b", "c")).containsExactly("a");
+        assertThat(listHistory("b")).hasSize(2);
+        assertThat(reportedOffsets).containsExactly(0L);
+    }
+
+    @Test
+    void keepsReasonOfLaterBan() {
+        recordUnsentBatch(cluster.client.readVersion());
+        cluster.client.changeBans(List.of(topic + ":a"), true, BanOptions.NONE.withReason("analyst"));
+
+        createWriter(reporter)
+                .writeRecords(List.of(createRecord(0, Map.of("node", "a", "banned", true, "reason", "stream"))));
+
+        assertThat(listHistory("a")).containsExactly("true analyst null");
+    }
+
+    @Test
+    void stopsOnceAtSkippedBanWithoutDeadLetterTopic() {
+        recordUnsentBatch(cluster.client.readVersion());
+        writeDecision("a", false);
+        List<SinkRecord> records =
+                List.of(createRecord(0, "a", true), createRecord(1, "b", true), createRecord(2, "c", true));
+
+        assertThatThrownBy(() -> createWriter(null).writeRecords(records))
+                .hasMessageContaining("offset=0: its node has a later opposite decision");
+        createWriter(null).writeRecords(records);
+
+        assertThat(selectBanned("a", "b", "c")).containsExactly("b", "c");
+    }
+
+    @Test
+    void continuesBatchWhoseVersionHasExpired() throws Exception {
+        writeDecision("b", true);
+        writeDecision("c", true);
+        recordUnsentBatch(cluster.client.readVersion(), 3);
+        writeDecision("c", false);
+        try (var admin = new StitchgraphClient(
+                new SinkConfig(properties).createClientOptions().setToken(cluster.readToken("admin")))) {
+            admin.awaitOperation(admin.startRetention(admin.readVersion()).operationId(), _ -> {});
+        }
+
+        createWriter(reporter)
+                .writeRecords(List.of(
+                        createRecord(0, "a", true),
+                        createRecord(1, "b", false),
+                        createRecord(2, "c", true),
+                        createRecord(3, "d", true)));
+
+        assertThat(selectBanned("a", "b", "c", "d")).containsExactly("a", "b", "d");
+        assertThat(reportedOffsets).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void commitsNoOffsetOfRefusedBatchThatRebalanceHasDropped() {
+        properties.put(SinkConfig.PROGRESS_TOPIC, "not a topic");
+        var task = new StitchgraphSinkTask();
+        task.initialize((SinkTaskContext) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {SinkTaskContext.class}, (_, _, _) -> null));
+        task.start(properties);
+        resources.add(task::stop);
+        List<TopicPartition> partitions = List.of(new TopicPartition(topic, 0));
+        task.open(partitions);
+        assertThatThrownBy(() -> task.put(List.of(createRecord(0, "a", true))))
+                .isInstanceOf(InvalidTopicException.class);
+
+        task.close(partitions);
+        task.open(partitions);
+        task.put(List.of());
+
+        assertThat(task.preCommit(Map.of(partitions.getFirst(), new OffsetAndMetadata(1))))
+                .isEmpty();
     }
 
     @Test
@@ -228,11 +382,41 @@ class BanRedeliveryIT {
                 .hasMessageContaining("guest");
     }
 
+    private void recreateTopic() throws Exception {
+        broker.admin.deleteTopics(List.of(topic)).all().get();
+        Uuid topicId = broker.admin
+                .createTopics(List.of(new NewTopic(topic, 1, (short) 1)))
+                .topicId(topic)
+                .get();
+        ChildProcess.waitUntil(
+                "the broker knows the new topic",
+                () -> broker.admin.listTopics().listings().get().stream()
+                        .anyMatch(listing -> listing.topicId().equals(topicId)));
+    }
+
+    private SinkRecord createTimedBan(long offset, String id, long timestamp) {
+        return new SinkRecord(
+                topic,
+                0,
+                null,
+                null,
+                null,
+                Map.of("node", id, "banned", true),
+                offset,
+                timestamp,
+                TimestampType.CREATE_TIME);
+    }
+
     private void recordUnsentBatch(long basedOnVersion) {
+        recordUnsentBatch(basedOnVersion, 2);
+    }
+
+    private void recordUnsentBatch(long basedOnVersion, long endOffset) {
         createClient();
         try (var progressTopic = new BanProgressTopic(new SinkConfig(properties));
-                var lease = progressTopic.acquireLease(new TopicPartition(topic, 0), binding.getClusterId())) {
-            lease.writeProgress(new BanProgress(0, 2, basedOnVersion));
+                var lease = progressTopic.acquireLease(
+                        new TopicPartition(topic, 0), progressTopic.readTopicId(topic), binding.getClusterId())) {
+            lease.writeProgress(BanProgress.decode("0 " + endOffset + " " + basedOnVersion));
         }
     }
 

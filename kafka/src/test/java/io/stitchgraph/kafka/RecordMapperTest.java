@@ -33,6 +33,7 @@ class RecordMapperTest {
             {"payer.id": 1, "card_id": "N/A", "device": "d"}     | account:1 device:d link
             {"payer": null, "card_id": 7, "device": "d"}         | card:7 device:d link
             {"payer": {"id": 1}, "card_id": ""}                  | ``
+            {"payer": {"id": 1}, "device": "__debezium_unavailable_value", "__deleted": "false"} | ``
             null                                                 | ``
             """)
     void linksPresentFields(String json, String expectedEdges) throws IOException {
@@ -54,6 +55,9 @@ class RecordMapperTest {
             {"card_id": "4.1E+15"}        | formatted number
             {"card_id": "card:7"}         | prefix twice
             {"cardId": 7, "CARD_ID": 8}   | all match 'card_id'
+            {"card_id": 7, "__deleted": "true"} | '__deleted' marks these values as deleted
+            {"card_id": 7, "__op": "d"}   | '__op' marks these values as deleted
+            {"card_id": -8446744073709551616} | above 2^63 - 1
             {"payer": 1}                  | 'payer' must be an object
             """)
     void refusesInvalidValue(String json, String expectedMessage) {
@@ -127,6 +131,7 @@ class RecordMapperTest {
             source.column=a links=b,b:,x,c,c:,y       | with semicolons
             type=a type.column=b                      | exclude each other
             node.column=a                             | needs stitchgraph.bans=true
+            cluster.id=                               | must not be empty
             bans=true                                 | needs stitchgraph.kafka.bootstrap.servers
             """)
     void findsInvalidProperties(String properties, String expectedMessage) {
@@ -134,6 +139,67 @@ class RecordMapperTest {
                 .singleElement()
                 .asString()
                 .contains(expectedMessage);
+    }
+
+    @Test
+    void reportsDefaultThatConverterMayHavePutInPlaceOfNull() {
+        Struct value = new Struct(SchemaBuilder.struct()
+                        .field("node", Schema.STRING_SCHEMA)
+                        .field("device", Schema.STRING_SCHEMA)
+                        .field(
+                                "card",
+                                SchemaBuilder.int32().optional().defaultValue(0).build())
+                        .field(
+                                "banned",
+                                SchemaBuilder.bool()
+                                        .optional()
+                                        .defaultValue(false)
+                                        .build())
+                        .build())
+                .put("node", "a")
+                .put("device", "d")
+                .put("card", 0)
+                .put("banned", false);
+        var edgeMapper = new RecordMapper(createConfig("source.column=node links=card,card:;device"));
+        List<Edge> edges = new ArrayList<>();
+        Map<String, String> properties = new HashMap<>(createConfig("bans=true").originalsStrings());
+        properties.put(SinkConfig.REPLACE_NULL_WITH_DEFAULT, "false");
+
+        assertThatThrownBy(() -> edgeMapper.mapEdges(value, edges::add))
+                .hasMessageContaining("'card' has its schema's default");
+        assertThat(edges).containsExactly(new Edge("a", "d"));
+        assertThatThrownBy(() -> new RecordMapper(new SinkConfig(properties)).mapBanChange(value))
+                .hasMessageContaining("'banned' has its schema's default");
+        properties.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
+        assertThat(new RecordMapper(new SinkConfig(properties))
+                        .mapBanChange(value)
+                        .banned())
+                .isFalse();
+    }
+
+    @Test
+    void refusesNumbersOfTwoKindsWithoutPrefixes() {
+        Map<String, Object> value = Map.of("account_id", 1, "card_id", 2);
+
+        assertThatThrownBy(() -> mapEdges("source.column=account_id links=card_id", value))
+                .hasMessageContaining("share their keys with the account numbers");
+        assertThat(mapEdges("source.column=account_id source.prefix= links=card_id,", value))
+                .containsExactly(new Edge("1", "2"));
+    }
+
+    @Test
+    void refusesBooleanAsVerbatimKey() {
+        assertThatThrownBy(() -> mapEdges("verbatim.keys=true", Map.of("source", "a", "target", false)))
+                .hasMessageContaining("a key is a boolean");
+    }
+
+    @Test
+    void refusesToleranceWithoutReport() {
+        Map<String, String> properties = new HashMap<>(createConfig("").originalsStrings());
+        properties.put("errors.tolerance", "all");
+        assertThat(new SinkConfig(properties).findErrors().toString()).contains("errors.log.enable");
+        properties.put("errors.log.enable", "true");
+        assertThat(new SinkConfig(properties).findErrors()).isEmpty();
     }
 
     private static Object parseJson(String json) throws IOException {

@@ -1,6 +1,7 @@
 package io.stitchgraph.importer.column;
 
 import io.stitchgraph.mapping.BooleanCells;
+import io.stitchgraph.mapping.ColumnKinds;
 import io.stitchgraph.mapping.KeyColumn;
 import java.util.Comparator;
 import java.util.List;
@@ -26,14 +27,14 @@ final class ColumnAdvice {
     }
 
     String adviseColumns() {
-        List<Integer> identifiers = table.findColumns(name -> ColumnNames.findKind(name) != null).stream()
+        List<Integer> identifiers = table.findColumns(name -> ColumnKinds.findKind(name) != null).stream()
                 .filter(index -> !table.hasOnly(
                         index,
                         cell -> FieldShapes.isDateOrFraction(cell)
                                 || (ColumnNames.isBareKind(table.getName(index))
                                         && (FieldShapes.isWord(cell) || BooleanCells.parseBoolean(cell) != null))))
                 .sorted(Comparator.comparing(
-                        index -> !OWNER_KINDS.contains(ColumnNames.findKind(table.getName(index)))))
+                        index -> !OWNER_KINDS.contains(ColumnKinds.findKind(table.getName(index)))))
                 .toList();
         List<Integer> bannedColumns = table.findColumns(ColumnNames::isBannedName);
         if (identifiers.size() < 2 && !bannedColumns.isEmpty()) {
@@ -77,7 +78,7 @@ final class ColumnAdvice {
     }
 
     private @Nullable String findPrefix(KeyColumn key) {
-        String kind = ColumnNames.findKind(table.getName(key.index()));
+        String kind = ColumnKinds.findKind(table.getName(key.index()));
         boolean needsPrefix =
                 key.prefix() == null && kind != null && !table.hasOnly(key.index(), FieldShapes::isTypedKey);
         return needsPrefix ? kind + ":" : key.prefix();

@@ -1,8 +1,15 @@
 package io.stitchgraph.importer.column;
 
+import static io.stitchgraph.mapping.ColumnKinds.IDENTIFIER;
+import static io.stitchgraph.mapping.ColumnKinds.KEY_WORD;
+import static io.stitchgraph.mapping.ColumnKinds.KIND;
+import static io.stitchgraph.mapping.ColumnKinds.MAX_NAME_LENGTH;
+import static io.stitchgraph.mapping.ColumnKinds.findKind;
+import static io.stitchgraph.mapping.ColumnKinds.normalizeName;
+
+import io.stitchgraph.mapping.ColumnKinds;
 import io.stitchgraph.mapping.ColumnWords;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -10,13 +17,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
-import org.jspecify.annotations.Nullable;
 
 /** What a column's name states, in any letter case and with any word separator. */
 public final class ColumnNames {
-    private static final String KIND = "(account|acct|card|device|address|user|customer|email|phone)";
-    private static final String KEY_WORD =
-            "(?:node|vertex|entity|ip|id|key|number|num|no|uuid|hash|token|fingerprint|address)";
     private static final String ROLE_SUFFIX = "(?:" + KIND + "|name|" + KEY_WORD + ")*";
     private static final Pattern SOURCE = Pattern.compile("(source|src|from|start|sender|payer)" + ROLE_SUFFIX);
     private static final Pattern TARGET =
@@ -28,24 +31,10 @@ public final class ColumnNames {
             "start", List.of("end"),
             "sender", List.of("receiver", "recipient"),
             "payer", List.of("payee"));
-    private static final Pattern IDENTIFIER = Pattern.compile(
-            "(?:source|src|from|sender|payer|target|dst|destination|dest|to|receiver|recipient|payee|counterparty"
-                    + "|billing|shipping)?" + KIND + KEY_WORD + "*");
-
-    /** A kind after any words, as in payment_card_id. The further kinds are no evidence that a column holds the keys to select. */
-    private static final Pattern QUALIFIED_IDENTIFIER = Pattern.compile(".*?(" + KIND
-            + "|merchant|wallet|session|order|payment|transaction|terminal|store|shop|cookie|browser|bank|product|company|location)"
-            + "(?:id|key|number|num|no|uuid|hash|token|fingerprint)+");
-
-    private static final Pattern IP_NAME =
-            Pattern.compile("(?i)(.*[ _.-])?ip[ _.-]?(addr(ess)?)?[ _.-]?" + KEY_WORD + "?");
     private static final Pattern GENERIC_KEY = Pattern.compile("(node|vertex|entity|ip|key)" + KEY_WORD + "*");
     private static final Pattern ATTRIBUTE = Pattern.compile("(edge)?type|weight|amount|timestamp");
     private static final Pattern KIND_QUALIFIER =
             Pattern.compile("(source|src|from|start|target|dst|dest|to|end)" + "(node)?(type|kind|labels?)");
-
-    /** A Neo4j id column, as in ":START_ID" and "owner:END_ID(Account)". */
-    private static final Pattern NEO4J_ID = Pattern.compile("(?i)[^:]*:(START_ID|END_ID)(?:\\((.+)\\))?");
 
     /** Names such as "accountid", which are no ordinary words. Sets keep patterns off the path of each row. */
     private static final Set<String> COMPOUND_NAMES = splitWords(
@@ -69,8 +58,6 @@ public final class ColumnNames {
     private static final Pattern KNOWN = Pattern.compile(Stream.of(SOURCE, TARGET, IDENTIFIER, GENERIC_KEY, BANNED)
             .map(Pattern::pattern)
             .collect(Collectors.joining("|")));
-    /** A header may start with the marker of a comment. */
-    private static final int MAX_NAME_LENGTH = 48;
 
     private ColumnNames() {}
 
@@ -167,50 +154,6 @@ public final class ColumnNames {
     }
 
     public static boolean isNeo4jId(String field) {
-        return NEO4J_ID.matcher(field).matches();
-    }
-
-    /** Returns the kind of node that a column holds, such as "card" for "card_id" or ":END_ID(Card)", or null. */
-    static @Nullable String findKind(String field) {
-        Matcher neo4jId = NEO4J_ID.matcher(field);
-        if (neo4jId.matches()) {
-            return neo4jId.group(2) == null
-                    ? null
-                    : neo4jId.group(2).toLowerCase(Locale.ROOT).replace(':', '_');
-        }
-        Matcher identifier = IDENTIFIER.matcher(normalizeName(field));
-        return identifier.matches() ? identifier.group(1).replace("acct", "account") : null;
-    }
-
-    /** Like {@link #findKind}, for a column that is known to hold keys. It also knows names such as "ip_id" and "primary_device_id". */
-    static @Nullable String findIdKind(String field) {
-        String kind = findKind(field);
-        if (kind != null || isNeo4jId(field) || normalizeName(field).isEmpty()) {
-            return kind;
-        }
-        if (IP_NAME.matcher(field).matches()) {
-            return "ip";
-        }
-        Matcher identifier = QUALIFIED_IDENTIFIER.matcher(normalizeName(field));
-        return identifier.matches() ? identifier.group(1).replace("acct", "account") : null;
-    }
-
-    /** Returns the letters of field in lower case, or "" if field does not have the syntax of a name. */
-    private static String normalizeName(String field) {
-        Matcher neo4jId = field.indexOf(':') < 0 ? null : NEO4J_ID.matcher(field);
-        String name = neo4jId != null && neo4jId.matches() ? neo4jId.group(1) : field;
-        if (name.length() > MAX_NAME_LENGTH) {
-            return "";
-        }
-        StringBuilder letters = new StringBuilder();
-        for (int index = 0; index < name.length(); index++) {
-            char character = name.charAt(index);
-            if (Character.isLetter(character)) {
-                letters.append(Character.toLowerCase(character));
-            } else if ((index == 0 ? "#%:~ " : " _.-").indexOf(character) < 0) {
-                return "";
-            }
-        }
-        return letters.toString();
+        return ColumnKinds.NEO4J_ID.matcher(field).matches();
     }
 }

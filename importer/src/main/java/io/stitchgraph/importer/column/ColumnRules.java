@@ -2,6 +2,7 @@ package io.stitchgraph.importer.column;
 
 import io.stitchgraph.importer.file.InputException;
 import io.stitchgraph.mapping.BooleanCells;
+import io.stitchgraph.mapping.ColumnKinds;
 import io.stitchgraph.mapping.KeyColumn;
 import java.util.EnumSet;
 import java.util.List;
@@ -141,12 +142,12 @@ public final class ColumnRules {
         }
         List<KeyColumn> numberedKinds = mapping.keys().stream()
                 .filter(key -> key.prefix() == null
-                        && ColumnNames.findIdKind(table.getName(key.index())) != null
+                        && ColumnKinds.findIdKind(table.getName(key.index())) != null
                         && columns.get(key.index()).hasOnly(Property.INTEGER))
                 .toList();
         // Serial numbers grow, so two such columns collide later even if they do not in this file.
         if (numberedKinds.stream()
-                        .map(key -> ColumnNames.findIdKind(table.getName(key.index())))
+                        .map(key -> ColumnKinds.findIdKind(table.getName(key.index())))
                         .distinct()
                         .count()
                 > 1) {

@@ -3,6 +3,7 @@ package io.stitchgraph.importer.column;
 import static io.stitchgraph.importer.column.ColumnMapping.NONE;
 
 import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.mapping.ColumnKinds;
 import io.stitchgraph.mapping.KeyColumn;
 import io.stitchgraph.mapping.Link;
 import java.util.ArrayList;
@@ -169,7 +170,7 @@ public final class ColumnSelector {
 
     private static boolean hasKindOf(String name, @Nullable String prefix) {
         return prefix != null
-                && (prefix.equalsIgnoreCase(ColumnNames.findKind(name) + ":") || prefix.equalsIgnoreCase(name + ":"));
+                && (prefix.equalsIgnoreCase(ColumnKinds.findKind(name) + ":") || prefix.equalsIgnoreCase(name + ":"));
     }
 
     private String describeHeaderRemedy() {

@@ -1,6 +1,7 @@
 package io.stitchgraph.importer.column;
 
 import io.stitchgraph.importer.file.InputException;
+import io.stitchgraph.mapping.ColumnKinds;
 import io.stitchgraph.mapping.ColumnWords;
 import io.stitchgraph.mapping.KeyColumn;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ public final class IdSpaces {
     }
 
     private static @Nullable String findKind(TableSample table, KeyColumn key) {
-        return ColumnNames.findIdKind(table.getName(key.index()));
+        return ColumnKinds.findIdKind(table.getName(key.index()));
     }
 
     /** Returns null if an equal id can only name the same thing, as a typed key or a random UUID does. */

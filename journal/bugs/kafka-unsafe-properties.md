@@ -1,0 +1,17 @@
+# Valid properties made the Kafka sink join strangers or drop bans
+
+**Found by** an independent model-run test.
+
+**Symptom.** Without prefixes, account 1002 and card 1002 were one node. With `verbatim.keys`, `false` was a device. With only `errors.tolerance=all`,
+an unparsable ban vanished. The records of aborted transactions were applied.
+
+**Cause.** Only `import` knew the kinds of columns and refused booleans. Connect tolerates a converter's failure before the sink sees it, and reads
+uncommitted records by default.
+
+**Fix.** `ColumnKinds` is shared, and only one kind may have bare numbers. A boolean is never a key. Tolerance without a report is refused. The
+samples have `read_committed`, and a task warns without it. That last case is open: a sink can neither set its consumer's level nor see the worker's,
+so a refusal would stop every connector of 0.6.0, and could not be met on a worker that forbids overrides.
+
+**Cost.** A connector with only `errors.tolerance=all` needs another property.
+
+**Test.** `RecordMapperTest`: `refusesNumbersOfTwoKindsWithoutPrefixes`, `refusesBooleanAsVerbatimKey`, `refusesToleranceWithoutReport`
