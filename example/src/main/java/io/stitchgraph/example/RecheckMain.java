@@ -11,11 +11,15 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Runs the {@link RecheckService} for the keys in a file, and prints "REVOKE" and the path of each account that nears a ban. */
 public final class RecheckMain {
     private static final Duration MAX_WAIT = Duration.ofSeconds(2);
     private static final long RETRY_DELAY_MILLIS = 1000;
+
+    /** White space and invisible format characters at either end of a line. */
+    private static final Pattern PADDING = Pattern.compile("^[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]+$");
 
     private RecheckMain() {}
 
@@ -28,8 +32,7 @@ public final class RecheckMain {
                         Arrays.stream(arguments).skip(3).map(URI::create).toList())
                 .setCaFile(Path.of(arguments[1]))
                 .setToken(Files.readString(Path.of(arguments[2])).strip());
-        Set<String> accounts = new LinkedHashSet<>(Files.readAllLines(Path.of(arguments[0])));
-        accounts.removeIf(String::isBlank);
+        Set<String> accounts = readAccounts(Path.of(arguments[0]));
         try (var client = new StitchgraphClient(options)) {
             var service = new RecheckService(
                     client, accounts, path -> System.out.println("REVOKE\t" + String.join("\t", path.nodes())));
@@ -46,5 +49,15 @@ public final class RecheckMain {
                 }
             }
         }
+    }
+
+    /** A byte-order mark or padding would make another valid key, which no event ever names. */
+    static Set<String> readAccounts(Path file) throws IOException {
+        Set<String> accounts = new LinkedHashSet<>();
+        for (String line : Files.readAllLines(file)) {
+            accounts.add(PADDING.matcher(line).replaceAll(""));
+        }
+        accounts.remove("");
+        return accounts;
     }
 }

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -232,6 +233,25 @@ class RemovalClusterIT extends RestoreTestBase {
 
         runSuccessfully(cluster, "import", checkpoint, file);
         assertThat(readEdges()).hasSize(12_500);
+    }
+
+    @Test
+    void bulkLoadSubtractsNoDistinctEdgesFromItsRows() throws Exception {
+        String edges = writeFile(List.of("account:1,card:1", "account:2,card:late", "account:2,card:late"));
+        var isBlocked = new AtomicBoolean();
+
+        var result = runIntercepted(
+                path -> {
+                    if (path.endsWith("/finish-part") && !isBlocked.getAndSet(true)) {
+                        runSuccessfully(cluster, "remove", "nodes", "card:late", "--block", "--yes");
+                    }
+                    return true;
+                },
+                "--bulk",
+                edges);
+
+        assertThat(result.output()).startsWith("imported 3 edges ");
+        assertThat(result.error()).contains("the whole load has skipped 1 distinct edge");
     }
 
     @Test

@@ -117,12 +117,26 @@ public final class BulkImport {
         }
         OperationStatus end = client.awaitOperation(load.getOperationId(), progressListener);
         checkNotFailed(end);
-        // The cluster does not know which part has uploaded an edge, so the first part reports those of all.
-        long excludedCount = partNumber == 1 ? end.counts().getOrDefault("skippedEdgeCount", 0L) : 0;
-        blockedEdgeCount = Math.min(sink.getEdgeCount(), earlierBlockedCount + load.getSkippedCount() + excludedCount);
+        countBlockedEdges(sink.getEdgeCount(), earlierBlockedCount + load.getSkippedCount(), end);
         clusterWriter.pinBasedOnVersion(
                 Objects.requireNonNull(end.finishVersions().get(partNumber)));
         return Objects.requireNonNull(end.version());
+    }
+
+    /**
+     * For the nodes that were blocked during the upload, the cluster knows only the distinct edges of all parts. That is a
+     * count of this part's rows only if the load has no other part and no repeated edge.
+     */
+    private void countBlockedEdges(long rowCount, long unstagedCount, OperationStatus end) {
+        blockedEdgeCount = Math.min(rowCount, unstagedCount);
+        long excludedCount = end.counts().getOrDefault("skippedEdgeCount", 0L);
+        long distinctCount = excludedCount + end.counts().getOrDefault("edgeCount", 0L);
+        if (end.finishVersions().size() == 1 && distinctCount == rowCount - blockedEdgeCount) {
+            blockedEdgeCount += excludedCount;
+        } else if (excludedCount > 0) {
+            errorWriter.println("the whole load has skipped " + formatCount(excludedCount, "distinct edge")
+                    + " of nodes that were blocked during its upload; the count of imported edges includes their rows");
+        }
     }
 
     /** Returns how many edges the load has not stored, because they name a blocked node. It follows {@link #loadEdges}. */
