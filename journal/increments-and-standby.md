@@ -12,10 +12,20 @@
 ## Fencing
 
 A delayed write of a killed `replicate` could restore an edge that the next increment has removed. So each attempt has an `importId`, and the root expires every write that was resolved before the last step.
-A gap in the versions is needed only when the cluster becomes read-only or writable. Each attempt derives the same request ids for its removals, so an earlier attempt's removal cannot run after a later one's edges.
+A gap in the versions is needed only when the cluster becomes read-only or writable. Each attempt waits for the removals that an earlier one has started, so none can run after its edges.
 
 Removals, loads, restores and changes of the blocks send no report, so that expiry missed them. Their gateway checked the state, and a `begin` could overtake the call: a delayed removal
 then ran on a standby. The root's leader now checks the `importId` again when it queues the command, holds such calls while a step is in flight, and counts queued starts as writers.
+
+## Large removals
+
+The source needs one rule for a load or an age. The copy gets lists, and every replica keeps each listed key in its heap until a retention.
+
+| Option | Outcome |
+| --- | --- |
+| Put the rule into the increment | The copy has neither the source's versions nor its loads and periods, and the files of 0.6.0 have only lists. Not built. |
+| A removal whose list is staged on disk, like a load | One switch for any size, but a new kind of rule in the edge store and both planners. It is the way to replay hundreds of millions of edges quickly. Not built. |
+| **A retention whenever the cluster refuses a list** | No new format, and it also frees a copy that 0.6.0 has left half applied. The time grows with the product of the removal's and the graph's size. |
 
 ## The lag
 
@@ -32,6 +42,30 @@ The standby cannot map the source's oldest version to one of its own, so it ends
 | After a 410, `replicate` compares both whole graphs | No state on the source, but each erasure could cost hours of lag, and the next one would restart the comparison. Not built. |
 | Every retention waits for the standbys | An abandoned standby would keep erased keys and old versions for good. Not built. |
 | **The root keeps each standby's version, and `erase --now` waits for it** | One root entry a second, without a version. A timeout ends the command with an error, and never with the retention. |
+
+### Who owns a record, and when it ends
+
+A read token could drop any record, and a retention dropped a standby whose record trailed its real version.
+
+| Option | Outcome |
+| --- | --- |
+| The admin role for recording | `replicate` would hold the source's admin token in another region. Not built. |
+| New fields in the root's record | It protects nothing before the upgrade is finalized. Not built. |
+| Report right after each increment | A kill between the two still leaves the record behind. Not built. |
+| **A second entry, the lease, in the same table** | Its key has the token's name, and its value is 2^53 plus the source's version at the report, which bounds the standby's version. Release 0.6.0 stores it and never waits for it. The table holds 32 standbys instead of 64. |
+
+## An exact restore
+
+An increment is safe only on an exact copy, and the root could not tell the restore's writes from others.
+
+| Option | Outcome |
+| --- | --- |
+| Compare counts at the end | An unban and another ban cancel out, and the root knows no count of edges. Not built. |
+| Compare a digest of the files with a scan | Half as long again for each restore, and a new format. Not built. |
+| **The export's writes name the restore in a header** | A gateway logs one step before the first other write. The step is a file that nothing completes, so it needs no new format. An importer without the header gets no exact copy. |
+
+The root starts a restore as inexact if it has a block or an accepted write in flight, and expires the writes that were resolved before the restore. One case stays unseen: a removal, a change of blocks or the end of a load's part that
+passed its gateway before the restore began, and reaches the root after it.
 
 ## What failed
 

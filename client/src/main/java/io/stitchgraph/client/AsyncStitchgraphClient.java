@@ -257,6 +257,10 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return openStream(appendReadMode(target, mode), ExportReader::new);
     }
 
+    public AsyncStitchgraphClient withRestore(LongSupplier restoreId) {
+        return new AsyncStitchgraphClient(transport, settings.withRestoreId(restoreId), allowPlaceholders);
+    }
+
     public AsyncStitchgraphClient withImport(long importId, LongSupplier requiredVersion) {
         return new AsyncStitchgraphClient(
                 transport, settings.withRequiredVersion(requiredVersion).withImportId(importId), allowPlaceholders);
@@ -316,6 +320,10 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
 
     public CompletableFuture<Map<String, Long>> listStandbys() {
         return sendGet(() -> "/v1/standbys", ResponseDecoder::decodeStandbys);
+    }
+
+    public CompletableFuture<List<StandbyRecord>> listStandbyRecords() {
+        return sendGet(() -> "/v1/standbys", ResponseDecoder::decodeStandbyRecords);
     }
 
     public CompletableFuture<Map<String, Long>> recordStandby(String clusterId, long version) {

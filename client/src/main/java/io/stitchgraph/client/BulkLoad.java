@@ -120,7 +120,12 @@ public final class BulkLoad {
 
     /** Makes the calls that finish this part like those of {@link StitchgraphClient#withRequiredVersion}. */
     public void setRequiredVersion(LongSupplier version) {
-        finishingClient = client.withRequiredVersion(version);
+        finishingClient = finishingClient.withRequiredVersion(version);
+    }
+
+    /** Makes the calls that finish this part like those of {@link StitchgraphClient#withRestore}. */
+    public void setRestore(LongSupplier restoreId) {
+        finishingClient = finishingClient.withRestore(restoreId);
     }
 
     /**

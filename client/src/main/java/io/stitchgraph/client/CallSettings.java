@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiredVersion null for none
  * @param waitNanos the part of timeoutNanos for which a healthy server may hold the response
  * @param importId 0 for none
+ * @param restoreId null, or a supplier of 0, for none
  */
 record CallSettings(
         long timeoutNanos,
@@ -19,36 +20,43 @@ record CallSettings(
         @Nullable CallListener listener,
         @Nullable LongSupplier requiredVersion,
         long waitNanos,
-        long importId) {
+        long importId,
+        @Nullable LongSupplier restoreId) {
     private static final int MAX_REQUEST_ID_LENGTH = 128;
 
     CallSettings(long timeoutNanos, int maxAttempts, String requestId, @Nullable CallListener listener) {
-        this(timeoutNanos, maxAttempts, requestId, listener, null, 0, 0);
+        this(timeoutNanos, maxAttempts, requestId, listener, null, 0, 0, null);
     }
 
     CallSettings withRequiredVersion(LongSupplier version) {
-        return new CallSettings(timeoutNanos, maxAttempts, requestId, listener, version, waitNanos, importId);
+        return new CallSettings(
+                timeoutNanos, maxAttempts, requestId, listener, version, waitNanos, importId, restoreId);
     }
 
     CallSettings withWait(Duration maxWait) {
         long nanos = Math.max(0, maxWait.toNanos());
         return new CallSettings(
-                timeoutNanos + nanos, maxAttempts, requestId, listener, requiredVersion, nanos, importId);
+                timeoutNanos + nanos, maxAttempts, requestId, listener, requiredVersion, nanos, importId, restoreId);
     }
 
     CallSettings withImportId(long newImportId) {
         return new CallSettings(
-                timeoutNanos, maxAttempts, requestId, listener, requiredVersion, waitNanos, newImportId);
+                timeoutNanos, maxAttempts, requestId, listener, requiredVersion, waitNanos, newImportId, restoreId);
+    }
+
+    CallSettings withRestoreId(LongSupplier newRestoreId) {
+        return new CallSettings(
+                timeoutNanos, maxAttempts, requestId, listener, requiredVersion, waitNanos, importId, newRestoreId);
     }
 
     CallSettings withSingleAttempt() {
-        return new CallSettings(timeoutNanos, 1, requestId, listener, requiredVersion, waitNanos, importId);
+        return new CallSettings(timeoutNanos, 1, requestId, listener, requiredVersion, waitNanos, importId, restoreId);
     }
 
     CallSettings withTimeout(Duration timeout) {
         ClientOptions.requirePositive("timeoutMillis", timeout.toMillis());
         return new CallSettings(
-                timeout.toNanos(), maxAttempts, requestId, listener, requiredVersion, waitNanos, importId);
+                timeout.toNanos(), maxAttempts, requestId, listener, requiredVersion, waitNanos, importId, restoreId);
     }
 
     CallSettings subtractElapsedTime(long elapsedNanos) {
@@ -59,7 +67,8 @@ record CallSettings(
                 listener,
                 requiredVersion,
                 waitNanos,
-                importId);
+                importId,
+                restoreId);
     }
 
     CallSettings withRequestId(String newRequestId) {
@@ -68,6 +77,6 @@ record CallSettings(
                     "requestId must be 1 to " + MAX_REQUEST_ID_LENGTH + " printable ASCII characters without spaces");
         }
         return new CallSettings(
-                timeoutNanos, maxAttempts, newRequestId, listener, requiredVersion, waitNanos, importId);
+                timeoutNanos, maxAttempts, newRequestId, listener, requiredVersion, waitNanos, importId, restoreId);
     }
 }

@@ -26,6 +26,8 @@ public abstract sealed class ExportIterator<T> implements Iterator<T>, AutoClose
     private long itemCount;
     private long recordCount;
     private long version = -1;
+    private boolean isSalvage;
+    private boolean lacksBlocks;
 
     /** itemName is what the last line counts: edge or node. A file must end after its last line. */
     ExportIterator(InputStream stream, String itemName, boolean isFile) {
@@ -80,6 +82,16 @@ public abstract sealed class ExportIterator<T> implements Iterator<T>, AutoClose
         return origin;
     }
 
+    /** Returns true, once hasNext has returned false, if this is a salvage. */
+    public boolean isSalvage() {
+        return isSalvage;
+    }
+
+    /** Returns true, once hasNext has returned false, if this is a salvage for which the root could not tell the blocks. */
+    public boolean lacksBlocks() {
+        return lacksBlocks;
+    }
+
     /** Returns the number of records read so far. */
     public long getRecordCount() {
         return recordCount;
@@ -128,6 +140,8 @@ public abstract sealed class ExportIterator<T> implements Iterator<T>, AutoClose
                         line.hasValue("shard") ? line.getInt("shard") : null,
                         line.getInt("shardCount"));
             }
+            isSalvage = line.hasValue("salvage");
+            lacksBlocks = line.hasValue("lacksBlocks");
             version = line.getLong("version");
         }
     }

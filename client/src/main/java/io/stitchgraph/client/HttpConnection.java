@@ -113,6 +113,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (call.settings.importId() != 0) {
             message.headers().add("stitchgraph-import-id", call.settings.importId());
         }
+        LongSupplier restoreIdSupplier = call.settings.restoreId();
+        long restoreId = restoreIdSupplier == null ? 0 : restoreIdSupplier.getAsLong();
+        if (restoreId != 0) {
+            message.headers().add("stitchgraph-restore-id", restoreId);
+        }
         if (request.method().equals(HttpMethod.POST)) {
             message.headers()
                     .add(

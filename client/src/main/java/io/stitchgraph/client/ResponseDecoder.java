@@ -242,8 +242,14 @@ final class ResponseDecoder {
 
     static Map<String, Long> decodeStandbys(JsonObject json) {
         Map<String, Long> versions = new LinkedHashMap<>();
-        json.getObjects("standbys", standby -> standby)
-                .forEach(standby -> versions.put(standby.getString("clusterId"), standby.getLong("version")));
+        decodeStandbyRecords(json).forEach(standby -> versions.put(standby.clusterId(), standby.version()));
         return versions;
+    }
+
+    static List<StandbyRecord> decodeStandbyRecords(JsonObject json) {
+        return json.getObjects(
+                "standbys",
+                standby -> new StandbyRecord(
+                        standby.getString("clusterId"), standby.getLong("version"), standby.findString("tokenName")));
     }
 }

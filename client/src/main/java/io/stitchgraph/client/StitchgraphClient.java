@@ -85,6 +85,14 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return new StitchgraphClient(transport, async.withRequiredVersion(version));
     }
 
+    /**
+     * Returns a view whose calls use HTTP, and state that they write records of the one export of a restore. Any other write during a
+     * restore keeps the cluster from taking increments. restoreId is read like a required version, and gives 0 for no restore.
+     */
+    public StitchgraphClient withRestore(LongSupplier restoreId) {
+        return new StitchgraphClient(transport, async.withRestore(restoreId));
+    }
+
     @Override
     public AsyncStitchgraphClient async() {
         return async;
@@ -445,6 +453,11 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     /** Returns the version that each standby of this cluster has reported last, by the standby's clusterId. */
     public Map<String, Long> listStandbys() {
         return transport.await(async::listStandbys);
+    }
+
+    /** Like {@link #listStandbys}, with the token of each record. */
+    public List<StandbyRecord> listStandbyRecords() {
+        return transport.await(async::listStandbyRecords);
     }
 
     /** Reports that the standby clusterId has version, or with version 0, that it is no standby any more. */

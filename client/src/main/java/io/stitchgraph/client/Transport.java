@@ -94,7 +94,7 @@ final class Transport implements AutoCloseable {
     /** The future completes on an I/O thread, exceptionally only with a StitchgraphException. */
     <T> CompletableFuture<T> send(StreamOperation<T> operation, CallSettings settings) {
         boolean isWrite = operation.getKind().isWrite();
-        if (!operation.isStreamable() || settings.requiredVersion() != null) {
+        if (!operation.isStreamable() || settings.requiredVersion() != null || settings.restoreId() != null) {
             return startCall(operation, new Route(false, isWrite, null, null, null, null), settings);
         }
         if (smallCallCount.get() < CALLS_BEFORE_STREAMS && smallCallCount.incrementAndGet() == CALLS_BEFORE_STREAMS) {

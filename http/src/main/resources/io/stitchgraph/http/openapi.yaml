@@ -7,6 +7,7 @@ info:
     which is the request's own if that has 1 to 128 visible ASCII characters. Every response also has a
     Stitchgraph-Cluster-Id header, and a request in which that header names another cluster gets a 421.
     A request with a Stitchgraph-Required-Version header gets a 400 if the cluster lacks the writes up to that version.
+    During a restore, a write whose Stitchgraph-Restore-Id header lacks its id keeps the cluster from taking increments.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7400
@@ -560,7 +561,7 @@ paths:
   /v1/restore/begin:
     post:
       operationId: beginRestore
-      summary: Joins the restore in progress, or begins one if the cluster has no node or force is true. Needs the write role.
+      summary: Joins the restore in progress, or begins one if the cluster has no node or force is true. Needs the write role, and the admin role in a cluster with nodes.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
@@ -620,7 +621,7 @@ paths:
   /v1/restore/finish-files:
     post:
       operationId: finishRestoreFiles
-      summary: States that exports are stored whole. The restore ends with the last one. Needs the write role.
+      summary: States that exports are stored whole. The restore ends with the last one. Needs the write role, or the admin role if the cluster had nodes.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
@@ -834,7 +835,7 @@ paths:
   /v1/standbys/record:
     post:
       operationId: recordStandby
-      summary: Reports the version that a standby has, which an erasure waits for. Version 0 drops the standby.
+      summary: Reports the version that a standby has, which an erasure waits for. Version 0 drops the standby. Only the token that made a record, or an admin, can change it.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
@@ -1393,6 +1394,7 @@ components:
       properties:
         clusterId: { type: string, pattern: "^[a-z0-9]{1,64}$", description: The id of the standby. }
         version: { $ref: "#/components/schemas/Version" }
+        tokenName: { type: string, readOnly: true, description: The token that made the record. }
     StandbyList:
       type: object
       required: [standbys]
@@ -1438,6 +1440,8 @@ components:
         edgeCount: { $ref: "#/components/schemas/Count" }
         clusterId: { type: string }
         blockCount: { $ref: "#/components/schemas/Count", description: Absent if it is 0. }
+        salvage: { type: boolean, description: Only in a salvage. }
+        lacksBlocks: { type: boolean, description: Only in a salvage for which the root has not answered. }
         afterVersion: { $ref: "#/components/schemas/Version", description: Only in an increment. }
         recordCount: { $ref: "#/components/schemas/Count", description: "In an increment, the number of lines before this one." }
         shard: { type: integer, description: Absent if the export has all shards. }

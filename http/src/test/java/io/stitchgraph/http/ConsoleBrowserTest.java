@@ -558,7 +558,7 @@ class ConsoleBrowserTest {
 
     @Test
     void showsARestoreInProgress() throws Exception {
-        server.service.restore = new RestoreStatus(7, "shard 1 is missing", List.of(18L), "a1");
+        server.service.restore = new RestoreStatus(7, "shard 1 is missing", List.of(18L), "a1", false);
         openPage("cluster.html");
         browser.waitForTexts("#problems .bad", "A restore is in progress: shard 1 is missing");
     }

@@ -89,6 +89,7 @@ class FakeGraphService implements GraphService {
     volatile boolean isReady = true;
     volatile String restartBlocker;
     volatile String writeRefusal;
+    volatile boolean refusesUnforcedRestore;
     volatile Map<Integer, ServerStatus.State> serverStates =
             Map.of(0, ServerStatus.State.UP, 1, ServerStatus.State.UP, 2, ServerStatus.State.UP);
     volatile boolean isExportEndless;
@@ -410,7 +411,7 @@ class FakeGraphService implements GraphService {
                 isReady,
                 restartBlocker,
                 version,
-                0,
+                operations.retention.oldestVersion(),
                 6,
                 1,
                 replicas.stream()
@@ -469,9 +470,9 @@ class FakeGraphService implements GraphService {
         complete(
                 timeoutMillis,
                 callback,
-                () -> step instanceof RestoreStep.Begin
-                        ? Optional.of(new RestoreStatus(7, "incomplete", List.of(18L), "a1"))
-                        : Optional.empty());
+                () -> step instanceof RestoreStep.Begin begin && (begin.isForced() || !refusesUnforcedRestore)
+                        ? Optional.of(new RestoreStatus(7, "incomplete", List.of(18L), "a1", refusesUnforcedRestore))
+                        : Optional.ofNullable(restore).filter(RestoreStatus::hadNodes));
     }
 
     @Override

@@ -21,6 +21,7 @@ import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.operation.PartEnd;
+import io.stitchgraph.protocol.operation.RetentionState;
 import io.stitchgraph.protocol.operation.Setting;
 import io.stitchgraph.protocol.operation.Settings;
 import java.util.List;
@@ -37,6 +38,7 @@ final class FakeOperationService implements OperationService {
     final Map<Integer, List<Edge>> edgesByShard = new ConcurrentHashMap<>();
     volatile OperationTable table = OperationTable.EMPTY;
     volatile BlockList blocks = BlockList.EMPTY;
+    volatile RetentionState retention = RetentionState.NONE;
     volatile RemovalRequest lastRemoval;
 
     /** If set, each removal is done at once. */
@@ -113,7 +115,8 @@ final class FakeOperationService implements OperationService {
     @Override
     public void recordStandby(
             String clusterId, long version, long timeoutMillis, Callback<Map<String, Long>> callback) {
-        callback.handleSuccess(version == 0 ? Map.of() : Map.of(clusterId, version));
+        retention = retention.withStandby(clusterId, version);
+        callback.handleSuccess(retention.standbyVersions());
     }
 
     @Override

@@ -201,7 +201,7 @@ class GraphCallsTest {
                 .containsExactly(
                         "{'node':'a','banned':true,'version':3}",
                         "{'node':'b','banned':true,'version':2}",
-                        "{'end':true,'version':3,'edgeCount':0,'clusterId':'test','shard':1,'shardCount':2}");
+                        "{'end':true,'version':3,'edgeCount':0,'salvage':true,'clusterId':'test','shard':1,'shardCount':2}");
         client.get("/v1/export?content=salvage").assertError(400, "INVALID_ARGUMENT");
     }
 

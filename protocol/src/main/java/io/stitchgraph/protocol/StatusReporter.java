@@ -65,8 +65,8 @@ record StatusReporter(
                         component.bannedCount()))
                 .toList();
         RestoreState restore = view.getMetadata().content().restore();
-        gauges.put("restore_in_progress", restore == null ? 0L : 1L);
         ImportState imports = view.getMetadata().imports();
+        gauges.put("restore_in_progress", restore != null || imports.mode() == ImportState.Mode.IMPORTING ? 1L : 0L);
         gauges.put("standby", imports.isReadOnly() ? 1L : 0L);
         var lifecycle = new Lifecycle(context, replicas);
         String groupBlocker = lifecycle.findRestartBlocker(

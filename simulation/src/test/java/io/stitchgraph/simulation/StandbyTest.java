@@ -27,6 +27,7 @@ import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.Setting;
@@ -157,6 +158,28 @@ class StandbyTest {
         assertThat(script.client.waitForCall(delayed).getErrorCode()).isEqualTo(ErrorCode.FAILED_PRECONDITION);
         script.runFor(Duration.ofSeconds(2));
         assertThat(readLatestSize()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void promotionEndsTheRemovalsOfAnUnfinishedIncrement(boolean awaitsStart) {
+        copyEdges(7, 0, 100);
+        beginIncrement(8, 100, 200).getResult();
+        graph.dropMessages(
+                message -> message instanceof CallRequest call && call.groupRequest() instanceof StageRequest);
+        if (awaitsStart) {
+            startRemoval(8).getResult();
+        } else {
+            sendRemoval(getRootLeaderId(), 8);
+            script.runFor(Duration.ofNanos(100_000));
+        }
+
+        applyStep(new ImportStep.Promote(false)).getResult();
+
+        writeEdges(0, ImportState.NO_IMPORT).getResult();
+        graph.stopDropping();
+        script.runFor(Duration.ofSeconds(20));
+        assertThat(readLatestSize()).isEqualTo(2);
     }
 
     @Test

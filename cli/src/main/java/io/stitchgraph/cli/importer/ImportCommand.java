@@ -21,6 +21,7 @@ import io.stitchgraph.importer.write.BulkStarter;
 import io.stitchgraph.importer.write.Checkpoint;
 import io.stitchgraph.importer.write.ClusterWriter;
 import io.stitchgraph.importer.write.EdgeStream;
+import io.stitchgraph.importer.write.EndedBlocks;
 import io.stitchgraph.importer.write.ExportBlocks;
 import io.stitchgraph.importer.write.ExportConflicts;
 import io.stitchgraph.importer.write.InputEstimator;
@@ -198,7 +199,7 @@ public final class ImportCommand implements Callable<Integer> {
             }
         }
         inputFiles.copyPipes();
-        var increments = new IncrementImport(inputFiles, getOutputWriter(), isJson);
+        var increments = new IncrementImport(inputFiles, getOutputWriter(), getErrorWriter(), isJson);
         if (isDryRun) {
             increments.previewIncrements();
         } else {
@@ -260,6 +261,9 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private RecordSink previewInputs(InputReader.Plan plan) throws IOException {
+        if ((isMerge || isRestore) && !bulk.isEnabled) {
+            inputFiles.copyPipes();
+        }
         var preview = new InputPreview();
         RecordSink sink = plan.checkRows(_ -> restrictRecords(preview.addSource()), maxBadRowCount, getErrorWriter());
         if (!isJson) {
@@ -268,6 +272,7 @@ public final class ImportCommand implements Callable<Integer> {
         RestoreSession.checkExports(sink, input, getMode());
         ExportConflicts conflicts = ExportConflicts.NONE;
         if (isMerge || isRestore) {
+            EndedBlocks.dropBlocks(plan, sink, getErrorWriter());
             try (var client = new StitchgraphClient(createClientOptions(connection.getUrls()))) {
                 conflicts = ExportConflicts.readConflicts(client, sink.getBans());
                 new ExportBlocks(client, sink, getErrorWriter()).skipPresentNodes();
@@ -406,7 +411,9 @@ public final class ImportCommand implements Callable<Integer> {
         } finally {
             notice.cancel(false);
         }
-        return plan.checkRows(_ -> _ -> {}, maxBadRowCount, getErrorWriter());
+        RecordSink sink = plan.checkRows(_ -> _ -> {}, maxBadRowCount, getErrorWriter());
+        EndedBlocks.dropBlocks(plan, sink, getErrorWriter());
+        return sink;
     }
 
     /** Precedes the first write, and returns the result of readRecords. */
@@ -510,6 +517,10 @@ public final class ImportCommand implements Callable<Integer> {
             printUndo.run();
         }
         report.checkRestore(isRestore, hasDirectory(), connection.getUrls().getFirst());
+        if ((blockedEdgeCount > 0 || !writer.getBlockedNodes().isEmpty())
+                && writer.getSession().followsOlderExport()) {
+            throw ImportReport.createEndedBlockError();
+        }
     }
 
     private PrintWriter getOutputWriter() {

@@ -66,6 +66,13 @@ record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter ou
         bannedNodes.forEach(node -> errorWriter.println("skipped the ban of " + escapeText(node) + ": it is blocked"));
     }
 
+    /** Follows the skipping of an export's records in a cluster that was restored from an older export. */
+    static IllegalArgumentException createEndedBlockError() {
+        return new IllegalArgumentException(
+                "this cluster has the blocks of an older export, and has skipped records of this newer one; unless you have"
+                        + " blocked those nodes here, unblock them and import it again, or restore it into a new cluster");
+    }
+
     void printSkippedNodes() {
         for (String node : result.skippedNodes()) {
             errorWriter.println("skipped " + escapeText(node)

@@ -19,10 +19,12 @@ import java.util.function.Supplier;
 final class IncrementImport {
     private final IncrementFiles files;
     private final PrintWriter output;
+    private final PrintWriter errorWriter;
     private final boolean isJson;
 
-    IncrementImport(InputFiles inputs, PrintWriter output, boolean isJson) {
+    IncrementImport(InputFiles inputs, PrintWriter output, PrintWriter errorWriter, boolean isJson) {
         files = new IncrementFiles(inputs);
+        this.errorWriter = errorWriter;
         this.output = output;
         this.isJson = isJson;
     }
@@ -44,25 +46,36 @@ final class IncrementImport {
                 }
                 printResult(index < storedCount ? "already had" : "imported", increments.get(index));
             }
+            if (storedCount == increments.size() && status.state() == ReplicationStatus.State.IMPORTING) {
+                throw new IOException(
+                        "the cluster is still read-only, because an import of an increment after version %d is unfinished; run that command again"
+                                .formatted(status.sourceVersion()));
+            }
         }
     }
 
-    /** Returns the length of the prefix that an earlier run has stored. */
+    /**
+     * Returns the length of the prefix that earlier runs have stored. An empty increment looks stored as soon as its predecessor is, so
+     * a last one is applied again while the import is unfinished.
+     */
     private static int countStoredIncrements(List<IncrementFiles.Increment> increments, ReplicationStatus status) {
-        boolean isCopy = (status.isReadOnly() || status.state() == ReplicationStatus.State.RESTORED)
-                && status.clusterId().equals(increments.getFirst().start().clusterId());
-        return isCopy
-                ? 1
-                        + increments.stream()
-                                .map(increment -> increment.start().version())
-                                .toList()
-                                .lastIndexOf(status.sourceVersion())
-                : 0;
+        if (!(status.isReadOnly() || status.state() == ReplicationStatus.State.RESTORED)
+                || !status.clusterId().equals(increments.getFirst().start().clusterId())) {
+            return 0;
+        }
+        IncrementRecord.Start last = increments.getLast().start();
+        boolean repeatsLast = status.state() == ReplicationStatus.State.IMPORTING
+                && last.afterVersion() == last.version()
+                && last.version() == status.sourceVersion();
+        return (int) increments.stream()
+                        .filter(increment -> increment.start().version() <= status.sourceVersion())
+                        .count()
+                - (repeatsLast ? 1 : 0);
     }
 
     private void importIncrement(StitchgraphClient client, IncrementFiles.Increment increment, boolean continues)
             throws IOException {
-        var writer = new IncrementWriter(client, increment.start());
+        var writer = new IncrementWriter(client, increment.start(), errorWriter::println);
         writer.beginIncrement(/* isStandby= */ false, 0);
         try {
             files.writeRecords(increment, writer);
@@ -75,7 +88,7 @@ final class IncrementImport {
 
     private List<IncrementFiles.Increment> checkFiles() throws IOException {
         try {
-            return files.checkFiles();
+            return files.checkFiles(errorWriter::println);
         } catch (IOException failure) {
             throw new IOException(failure.getMessage() + "; nothing was imported", failure);
         }

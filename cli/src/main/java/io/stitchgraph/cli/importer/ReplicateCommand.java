@@ -85,7 +85,7 @@ public final class ReplicateCommand implements Callable<Integer> {
         }
         try (StitchgraphClient source = createClient(sourceUrls, sourceTokenFile, sourceCaFile);
                 StitchgraphClient target = createClient(targetUrls, targetTokenFile, targetCaFile)) {
-            copyIncrements(new Replicator(source, target));
+            copyIncrements(new Replicator(source, target, this::printLine));
         } catch (StitchgraphException failure) {
             if (failure.getCode() == ErrorCode.VERSION_EXPIRED || failure.getCode() == ErrorCode.INVALID_ARGUMENT) {
                 throw new IllegalStateException(

@@ -19,7 +19,7 @@ final class ClusterHealth {
         HEALTHY,
         /** Every group has a leader, but a server is down, silent, stalled, slow, not ready or configured differently, or is full. */
         DEGRADED,
-        /** A group has no running leader or is suspended, or a restore is incomplete, so requests are refused. */
+        /** A group has no running leader or is suspended, or a restore or an import of increments is incomplete, so requests are refused. */
         UNAVAILABLE
     }
 
@@ -206,7 +206,8 @@ final class ClusterHealth {
     Level getLevel() {
         if (!getLeaderlessGroups().isEmpty()
                 || hasSuspendedGroup()
-                || view.findRestore().isPresent()) {
+                || view.findRestore().isPresent()
+                || view.getGauge("restore_in_progress") > 0) {
             return Level.UNAVAILABLE;
         }
         return getWriteRefusal() == null

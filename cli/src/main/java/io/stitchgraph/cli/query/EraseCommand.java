@@ -6,6 +6,7 @@ import static io.stitchgraph.platform.TerminalText.formatNumber;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.Removal;
+import io.stitchgraph.client.StandbyRecord;
 import io.stitchgraph.client.StitchgraphClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -118,8 +119,14 @@ public final class EraseCommand implements Callable<Integer> {
         Map<String, Long> previous = Map.of();
         long progressNanos = System.nanoTime();
         while (true) {
-            Map<String, Long> behind = new TreeMap<>(client.listStandbys());
-            behind.values().removeIf(standbyVersion -> standbyVersion >= version);
+            Map<String, Long> behind = new TreeMap<>();
+            for (StandbyRecord standby : client.listStandbyRecords()) {
+                if (standby.version() < version) {
+                    String owner =
+                            standby.tokenName() == null ? "" : " (recorded by the token " + standby.tokenName() + ")";
+                    behind.put(standby.clusterId() + owner, standby.version());
+                }
+            }
             if (behind.isEmpty()) {
                 return;
             }
@@ -133,7 +140,8 @@ public final class EraseCommand implements Callable<Integer> {
             } else if (Duration.ofNanos(System.nanoTime() - progressNanos).toSeconds() >= standbyTimeoutSeconds) {
                 throw new IOException(
                         ("the nodes are removed and blocked, but not purged, because the standby %s lacks version %d; run this command again once"
-                                        + " 'stitchgraph replicate' runs, or purge without that standby, which must then be replaced: stitchgraph retain %d")
+                                        + " 'stitchgraph replicate' runs. If it is not yours or is gone, drop it with version 0 in POST /v1/standbys/record. Or purge without any standby,"
+                                        + " which must then be replaced: stitchgraph retain %d")
                                 .formatted(names, version, version));
             }
             Thread.sleep(POLL_INTERVAL);

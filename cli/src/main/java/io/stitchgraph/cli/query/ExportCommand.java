@@ -3,11 +3,14 @@ package io.stitchgraph.cli.query;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.ComponentExportReader;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ExportIterator;
 import io.stitchgraph.client.ExportReader;
 import io.stitchgraph.client.IncrementPart;
 import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.platform.TerminalText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -179,18 +182,26 @@ public final class ExportCommand implements Callable<Integer> {
         try (ExportIterator<?> reader = openReader(client, shardId, VersionArgument.resolveReadMode(version, client))) {
             if (outputFile.equals(STANDARD_OUTPUT)) {
                 writeText(reader, output.getWriter());
-                return;
+            } else {
+                writeFile(reader, outputFile);
+                printSummary(
+                        ExportFormats.countItems(reader),
+                        reader.getVersion(),
+                        json -> ExportFormats.writeSummaryFields(json, reader));
             }
-            writeFile(reader, outputFile);
-            printSummary(
-                    ExportFormats.countItems(reader),
-                    reader.getVersion(),
-                    json -> ExportFormats.writeSummaryFields(json, reader));
+            if (reader.isSalvage()) {
+                command.commandLine()
+                        .getErr()
+                        .println(
+                                reader.lacksBlocks()
+                                        ? "the root has not answered, so this salvage has no blocks; after its restore, repeat all erasures and the recent removals"
+                                        : "a salvage can have what a recent removal without a block has taken; repeat those removals after its restore");
+            }
         }
     }
 
     private void exportShards(StitchgraphClient client) throws IOException {
-        long exportVersion = version == null ? client.readVersion() : version.resolveVersion(client);
+        long exportVersion = version == null ? readFreshVersion(client) : version.resolveVersion(client);
         ClusterStatus status = client.getStatus();
         // Releases without a cluster version have no times.
         needsBanTimes = version == null && status.getClusterVersion() > 0;
@@ -213,6 +224,26 @@ public final class ExportCommand implements Callable<Integer> {
             json.writeNumberField(getItemName() + "Count", itemCount.get());
             json.writeNumberField("shardCount", shardCount);
         });
+    }
+
+    /** A standby answers {@link StitchgraphClient#readVersion} and pinned exports, however incomplete or far behind it is. */
+    private static long readFreshVersion(StitchgraphClient client) {
+        ReplicationStatus status;
+        try {
+            status = client.readReplication();
+        } catch (StitchgraphException failure) {
+            if (failure.getCode() != ErrorCode.NOT_FOUND) {
+                throw failure;
+            }
+            return client.readVersion(); // A release before 0.6.0 has no standbys.
+        }
+        if (status.isReadOnly()) {
+            throw new StitchgraphException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "this cluster is a read-only copy of cluster %s, and answers no fresh read; export that cluster"
+                            .formatted(status.clusterId()));
+        }
+        return status.version();
     }
 
     private long exportShard(StitchgraphClient client, int shard, long exportVersion, Path directory) {

@@ -105,6 +105,12 @@ final class ExportFormats {
     static void writeSummaryFields(JsonGenerator json, ExportIterator<?> reader) throws IOException {
         json.writeNumberField("version", reader.getVersion());
         json.writeNumberField(reader instanceof ExportReader ? "edgeCount" : "nodeCount", countItems(reader));
+        if (reader.isSalvage()) {
+            json.writeBooleanField("salvage", true);
+        }
+        if (reader.lacksBlocks()) {
+            json.writeBooleanField("lacksBlocks", true);
+        }
         ExportOrigin origin = reader.getOrigin();
         if (origin != null) {
             json.writeStringField("clusterId", origin.clusterId());

@@ -55,7 +55,13 @@ final class StatusReport {
         view.findRestore()
                 .ifPresent(restore ->
                         lines.addAll(List.of("", "Restore", "  " + TerminalText.escapeText(restore.description()))));
-        if (view.getGauge("standby") == 1) {
+        if (view.getGauge("standby") == 1 && view.getGauge("restore_in_progress") == 1) {
+            lines.addAll(
+                    List.of(
+                            "",
+                            "Restore",
+                            "  An import of increments is unfinished, so checks and writes are refused. Unless it still runs, run it again."));
+        } else if (view.getGauge("standby") == 1) {
             lines.addAll(List.of(
                     "",
                     "Standby",

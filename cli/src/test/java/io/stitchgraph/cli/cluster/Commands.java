@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs commands in this JVM, or as processes. */
-final class Commands {
+public final class Commands {
     private Commands() {}
 
     /** Runs a command that must succeed, and returns its output. */
@@ -42,7 +42,8 @@ final class Commands {
     }
 
     /** Runs a process to its end, and returns its standard output and error. */
-    static String runProcess(ProcessBuilder builder, int expectedExitCode) throws IOException, InterruptedException {
+    public static String runProcess(ProcessBuilder builder, int expectedExitCode)
+            throws IOException, InterruptedException {
         Process process = builder.redirectErrorStream(true).start();
         try {
             String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
@@ -73,7 +74,8 @@ final class Commands {
     }
 
     /** Returns the command that starts a local cluster, or its stopped servers, with the smallest heap. */
-    static ProcessBuilder prepareMinimumHeapCluster(Path directory, int serverCount, int shardCount, int basePort) {
+    public static ProcessBuilder prepareMinimumHeapCluster(
+            Path directory, int serverCount, int shardCount, int basePort) {
         ProcessBuilder start = prepareCluster(directory, serverCount, shardCount, basePort, List.of());
         start.environment()
                 .put(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.cli.Main;
+import io.stitchgraph.cli.cluster.Commands;
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.cli.cluster.TestPorts;
 import io.stitchgraph.client.BanOptions;
@@ -20,11 +21,15 @@ import io.stitchgraph.client.Removal;
 import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.client.VersionedEdge;
+import io.stitchgraph.importer.increment.IncrementWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -33,6 +38,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Increments from one real cluster into another, which has another number of shards. */
 class IncrementIT extends RestoreTestBase {
@@ -42,8 +49,7 @@ class IncrementIT extends RestoreTestBase {
 
     @BeforeEach
     void restoreCopy() throws Exception {
-        copy = LocalCluster.start(directory.resolve("other"), 1, 3, TestPorts.reserveRange());
-        copyClient = new StitchgraphClient(new ClientOptions(copy.getUrls()).setTimeout(Duration.ofSeconds(60)));
+        openCopy(LocalCluster.start(directory.resolve("other"), 1, 3, TestPorts.reserveRange()));
         client.writeEdges(IntStream.range(0, 30)
                 .mapToObj(index -> new Edge("account:" + index, "card:" + index / 3))
                 .toList());
@@ -156,6 +162,7 @@ class IncrementIT extends RestoreTestBase {
                     .contains("read-only until the same command");
         }
         assertThat(runCommand(copy, "ban", "account:9").error()).contains("imports an increment");
+        assertThat(runCommand(copy, "status").output()).contains("UNAVAILABLE").doesNotContain("behind its source");
 
         try (var _ = new StandardInput(Files.readAllLines(Path.of(increment)))) {
             runSuccessfully(copy, "import");
@@ -281,6 +288,144 @@ class IncrementIT extends RestoreTestBase {
 
         assertThat(runSuccessfully(copy, "cluster", "promote").output())
                 .contains("replay the writes since the export or increment of version " + baseVersion);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaysRemovalWhoseListsExceedLimitOfCopy(boolean isStandby) throws Exception {
+        long loadVersion = client.writeEdges(List.of(new Edge("account:0", "card:first")));
+        // The copy has 1.25 MiB for the rules of each replica, and these nodes take about twice that.
+        long lastVersion = client.writeEdges(IntStream.range(0, 4500)
+                .mapToObj(index -> new Edge("account:wrong-%0100d".formatted(index), "card:wrong-" + index))
+                .toList());
+        String full = exportGraph("large.jsonl", "--version=" + lastVersion);
+        runRemoval(Removal.ofVersions(loadVersion, lastVersion).withIsolatedNodes());
+        client.writeBans(List.of("account:9"), true);
+        client.writeEdges(List.of(new Edge("account:0", "card:first")));
+        deleteCopy();
+        Path copyDirectory = directory.resolve("small");
+        Commands.runProcess(Commands.prepareMinimumHeapCluster(copyDirectory, 1, 32, TestPorts.reserveRange()), 0);
+        openCopy(LocalCluster.open(copyDirectory));
+        runSuccessfully(copy, "import", full);
+
+        if (isStandby) {
+            assertThat(replicateOnce()).isZero();
+            runSuccessfully(copy, "cluster", "promote");
+        } else {
+            String increment = exportGraph("increment.jsonl", "--after-version=" + lastVersion);
+            assertThat(runSuccessfully(copy, "import", increment).error()).contains("ends the history of this copy");
+        }
+
+        ExportedGraph.readFrom(copyClient, ReadMode.FRESH)
+                .assertEqualTo(ExportedGraph.readFrom(client, ReadMode.FRESH));
+    }
+
+    @Test
+    void importsEmptyIncrementsAndNamesSkippedFile() throws Exception {
+        Files.createDirectory(directory.resolve("hours"));
+        exportGraph("hours/0.jsonl", "--after-version=" + baseVersion, "--version=" + baseVersion);
+        long version = client.writeEdges(List.of(new Edge("account:1", "card:8")));
+        String first = exportGraph("hours/1.jsonl", "--after-version=" + baseVersion, "--version=" + version);
+        exportGraph("hours/2.jsonl", "--after-version=" + version, "--version=" + version);
+        exportGraph("hours/3", "--after-version=" + version, "--version=" + version, "--per-shard");
+        exportGraph("hours/4.jsonl.bak", "--after-version=" + version);
+        String hours = directory.resolve("hours").toString();
+        // This is the state of a run that was killed before its last increment.
+        var writer = new IncrementWriter(
+                copyClient,
+                new IncrementRecord.Start(client.findClusterId(), baseVersion, version, IncrementPart.ALL),
+                _ -> {});
+        writer.beginIncrement(/* isStandby= */ false, 0);
+        writer.writeRecord(new VersionedEdge("account:1", "card:8", Edge.DEFAULT_TYPE, version));
+        writer.finishIncrement(/* continues= */ true, 0);
+        assertThat(runCommand(copy, "import", first).error()).contains("still read-only");
+
+        assertThat(runSuccessfully(copy, "import", hours).error()).contains("4.jsonl.bak: skipped");
+
+        assertThat(copyClient.readReplication().state()).isEqualTo(ReplicationStatus.State.RESTORED);
+        assertThat(runSuccessfully(copy, "import", hours + "/0.jsonl").output()).contains("already had");
+    }
+
+    @Test
+    void refusesFreshExportOfStandbyAndAnyExportOfIncompleteFirstCopy() throws Exception {
+        String output = directory.resolve("shards").toString();
+        assertThat(replicateOnce()).isZero();
+        assertThat(runCommand(copy, "export", "--per-shard", "--output", output).error())
+                .contains("answers no fresh read");
+        runSuccessfully(copy, "export", "--version=" + copyClient.readVersion());
+
+        replaceCopyWithEmptyCluster();
+        copyClient.beginIncrement(7, new IncrementRecord.Start("a1", 0, 9, IncrementPart.ALL), true, 0);
+        for (String content : List.of("graph", "components")) {
+            assertThat(runCommand(copy, "export", "--content", content, "--version=" + copyClient.readVersion())
+                            .error())
+                    .contains("first copy is incomplete");
+        }
+        assertThat(Path.of(output)).doesNotExist();
+    }
+
+    @Test
+    void promotedStandbyHasSettingsOfSource() {
+        runSuccessfully(cluster, "settings", "--set", "historyDays=25", "--set", "expiryPeriodDays=1");
+        assertThat(replicateOnce()).isZero();
+        client.changeSettings(
+                Map.of("edgeLifetimeDays", OptionalDouble.of(400), "expiryPeriodDays", OptionalDouble.empty()));
+        assertThat(replicateOnce()).isZero();
+
+        runSuccessfully(copy, "cluster", "promote");
+
+        assertThat(copyClient.readSettings()).isEqualTo(client.readSettings());
+    }
+
+    @Test
+    void bulkRestoreFromPipeIsExactUnlessTheRunHasOtherEdges() throws Exception {
+        Path full = directory.resolve("full.jsonl");
+        replaceCopyWithEmptyCluster();
+        try (var _ = new StandardInput(Files.readAllLines(full))) {
+            runSuccessfully(copy, "import", "--bulk");
+        }
+        assertThat(copyClient.readReplication().state()).isEqualTo(ReplicationStatus.State.RESTORED);
+
+        replaceCopyWithEmptyCluster();
+        runSuccessfully(copy, "import", "--bulk", full.toString(), writeFile(List.of("account:50,card:50")));
+        assertThat(copyClient.readReplication().state()).isEqualTo(ReplicationStatus.State.NONE);
+    }
+
+    @Test
+    void newerOfBlockAndRecordWinsInOneRunAndLaterRunReportsLoss() throws Exception {
+        String older = directory.resolve("full.jsonl").toString();
+        client.unblockNodes(List.of("address:old"));
+        client.writeEdges(List.of(new Edge("account:9", "address:old")));
+        client.writeBans(List.of("address:old"), true);
+        runRemoval(Removal.ofNodes(List.of("card:9"), true));
+        String newer = exportGraph("newer.jsonl");
+
+        ClusterCommands.Result merge = runCommand(copy, "import", "--merge", newer);
+        assertThat(merge.exitCode()).isEqualTo(1);
+        assertThat(merge.error()).contains("older export", "unblock");
+
+        for (List<String> arguments : List.of(List.of(newer, older), List.of("--bulk", older, newer))) {
+            replaceCopyWithEmptyCluster();
+            assertThat(runSuccessfully(
+                                    copy,
+                                    Stream.concat(Stream.of("import", "--restore"), arguments.stream())
+                                            .toArray(String[]::new))
+                            .error())
+                    .contains("# not blocked: address:old");
+            ExportedGraph.readFrom(copyClient, ReadMode.FRESH)
+                    .assertEqualTo(ExportedGraph.readFrom(client, ReadMode.FRESH));
+        }
+    }
+
+    private void replaceCopyWithEmptyCluster() throws Exception {
+        deleteCopy();
+        openCopy(LocalCluster.start(
+                Files.createTempDirectory(directory, "empty").resolve("cluster"), 1, 3, TestPorts.reserveRange()));
+    }
+
+    private void openCopy(LocalCluster started) {
+        copy = started;
+        copyClient = new StitchgraphClient(new ClientOptions(copy.getUrls()).setTimeout(Duration.ofSeconds(60)));
     }
 
     /** Returns the exit code. */

@@ -76,10 +76,9 @@ final class InterceptingProxy implements AutoCloseable {
                         exchange.getRequestMethod(),
                         HttpRequest.BodyPublishers.ofByteArray(
                                 exchange.getRequestBody().readAllBytes()));
-        String versionHeader = RequestHead.REQUIRED_VERSION.toString();
-        exchange.getRequestHeaders()
-                .getOrDefault(versionHeader, List.of())
-                .forEach(value -> request.header(versionHeader, value));
+        for (String name : List.of(RequestHead.REQUIRED_VERSION.toString(), RequestHead.RESTORE_ID.toString())) {
+            exchange.getRequestHeaders().getOrDefault(name, List.of()).forEach(value -> request.header(name, value));
+        }
         HttpResponse<byte[]> response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
         sendResponse(exchange, response.statusCode(), responseFilter.apply(response.body()));
     }

@@ -153,7 +153,9 @@ class StandbyIT {
 
     /** A new instance reads the source's oldest version at once. */
     private ReplicationStatus copyIncrement() {
-        return new Replicator(sourceClient, standbyClient).copyIncrement().standby();
+        return new Replicator(sourceClient, standbyClient, _ -> {})
+                .copyIncrement()
+                .standby();
     }
 
     /** The last round kills every server of the standby, and the one before it every server of the source. */

@@ -42,6 +42,12 @@ public final class AccessControl {
         }
     }
 
+    public boolean hasTokenName(String name) {
+        List<Token> tokens = state.getTokens();
+        return tokens != null
+                && tokens.stream().anyMatch(token -> token.getName().equals(name));
+    }
+
     private void checkRemoval() {
         String removalReason = state.getRemovalReason();
         if (removalReason != null) {
@@ -146,6 +152,12 @@ public final class AccessControl {
         /** Returns the name of the client's token, which is empty without one. Call it after {@link #authenticate} has succeeded. */
         public String getTokenName() {
             return requireNonNull(entries).isEmpty() ? "" : entries.getLast().getName();
+        }
+
+        /** Returns true if the client has every right. Call it after {@link #authenticate} has succeeded. */
+        public boolean isAdmin() {
+            return requireNonNull(entries).isEmpty()
+                    || entries.stream().anyMatch(entry -> entry.getRole() == Role.ADMIN);
         }
 
         /** Throws a 403 unless the client may call route. Call it after {@link #authenticate} has succeeded. */

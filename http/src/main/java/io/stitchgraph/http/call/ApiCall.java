@@ -49,11 +49,13 @@ public abstract class ApiCall {
     protected @Nullable Route route;
     protected long timeoutMillis = Query.DEFAULT_TIMEOUT_MILLIS;
     protected long importId = ImportState.NO_IMPORT;
+    protected long restoreId;
 
     private @Nullable ApiError error;
     private @Nullable Check check;
     private @Nullable AuditLine auditLine;
     private String tokenName = "";
+    private boolean isAdmin;
 
     public ApiCall(ThreadContext context) {
         this.context = context;
@@ -117,14 +119,24 @@ public abstract class ApiCall {
     protected final void authorizeCall(AccessControl.Session session) {
         if (requireNonNull(route).isAudited()) {
             tokenName = session.getTokenName();
+            isAdmin = session.isAdmin();
             auditLine = new AuditLine(route, tokenName.isEmpty() ? "none" : tokenName);
         }
         session.checkRoute(route);
     }
 
     /** Is empty unless the route is audited and the call has a token. */
-    final String getTokenName() {
+    public final String getTokenName() {
         return tokenName;
+    }
+
+    /** Is false unless the route is audited and the caller has every right. */
+    public final boolean isAdmin() {
+        return isAdmin;
+    }
+
+    public final boolean isKnownTokenName(String name) {
+        return context.accessControl().hasTokenName(name);
     }
 
     /** Does nothing unless the route is audited. value must not contain a key or any other text of the request. */
@@ -347,6 +359,11 @@ public abstract class ApiCall {
         @Override
         public long getImportId() {
             return importId;
+        }
+
+        @Override
+        public long getRestoreId() {
+            return restoreId;
         }
 
         @Override

@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.block.BlockList;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,9 @@ final class ExportStream {
     private long recordCount;
 
     private long outputMillis;
+
+    /** Null unless this is a salvage for which the root has answered. */
+    private @Nullable SalvageBlocks salvageBlocks;
 
     ExportStream(
             GraphService service,
@@ -100,7 +104,9 @@ final class ExportStream {
                 },
                 chunk -> {
                     exchange.startStream(CONTENT_TYPE, timeoutMillis);
-                    if (increment == null || content == Content.KEYS) {
+                    if (content == Content.SALVAGE) {
+                        readSalvageBlocks(chunk);
+                    } else if (increment == null || content == Content.KEYS) {
                         sendChunk(chunk);
                     } else {
                         startIncrement(increment, chunk);
@@ -134,7 +140,34 @@ final class ExportStream {
                                 : sendFirstChunk));
     }
 
+    /** A salvage may be the only way to save the data, so it continues without the blocks if the root does not answer. */
+    private void readSalvageBlocks(ExportChunk firstChunk) {
+        exchange.<Optional<BlockList>>callService(
+                callback -> service.getOperations()
+                        .readBlocks(
+                                firstChunk.version(),
+                                Math.max(1, timeoutMillis / 2),
+                                Callback.create(
+                                        list -> callback.handleSuccess(Optional.of(list)),
+                                        (_, _) -> callback.handleSuccess(Optional.empty()))),
+                list -> {
+                    salvageBlocks = list.map(blocks ->
+                                    new SalvageBlocks(blocks, Math.max(firstChunk.version(), blocks.getVersion())))
+                            .orElse(null);
+                    sendChunk(firstChunk);
+                });
+    }
+
     private void sendChunk(ExportChunk chunk) {
+        SalvageBlocks blocks = salvageBlocks;
+        if (blocks == null || blocks.list().isEmpty()) {
+            sendLines(chunk);
+        } else {
+            exchange.compute(true, () -> blocks.removeBlockedNodes(chunk), this::sendLines);
+        }
+    }
+
+    private void sendLines(ExportChunk chunk) {
         exchange.recheckAccess();
         if (needsBanTimes && chunk.banTimes().contains(BanNote.NO_TIME)) {
             exchange.fail(new ApiException(
@@ -168,6 +201,8 @@ final class ExportStream {
                 exchange.serializeJson(1, this::writeLastLine, line -> exchange.writeStream(line, exchange::endStream));
         if (content == Content.GRAPH && increment == null) {
             sendBlockChanges(0, sendLastLine);
+        } else if (salvageBlocks != null) {
+            sendBlocks("block", salvageBlocks.list().getGroups(), 0, sendLastLine);
         } else {
             sendLastLine.run();
         }
@@ -212,6 +247,7 @@ final class ExportStream {
         int endIndex = Math.min(group.getCount(), startIndex + BLOCKS_PER_CHUNK);
         blockCount += name.equals("block") ? endIndex - startIndex : 0;
         recordCount += endIndex - startIndex;
+        long blockVersion = salvageBlocks == null ? version : salvageBlocks.version();
         boolean isGroupSent = endIndex == group.getCount();
         exchange.serializeJson(
                 endIndex - startIndex,
@@ -220,7 +256,7 @@ final class ExportStream {
                         json.writeStartObject();
                         json.writeStringField(name, group.getHash(index).toString());
                         json.writeStringField("secret", group.getSecret().toString());
-                        json.writeNumberField("version", version);
+                        json.writeNumberField("version", blockVersion);
                         json.writeEndObject();
                         json.writeRaw('\n');
                     }
@@ -246,6 +282,12 @@ final class ExportStream {
         }
         if (blockCount > 0) {
             json.writeNumberField("blockCount", blockCount);
+        }
+        if (content == Content.SALVAGE) {
+            json.writeBooleanField("salvage", true);
+            if (salvageBlocks == null) {
+                json.writeBooleanField("lacksBlocks", true);
+            }
         }
         json.writeStringField("clusterId", cluster.clusterId());
         if (shardId != null) {

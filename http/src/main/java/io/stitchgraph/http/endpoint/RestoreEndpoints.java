@@ -3,6 +3,8 @@ package io.stitchgraph.http.endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.stitchgraph.http.request.ApiError;
+import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.JsonReader;
 import io.stitchgraph.http.request.Query;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +33,44 @@ public record RestoreEndpoints(GraphService service) {
     private static final long MAX_EXPORT_VERSION = 3L << 51;
 
     void beginRestore(Query query, Exchange exchange) {
-        exchange.parseBody(RestoreEndpoints::parseBegin, step -> submitStep(query, exchange, step));
+        exchange.parseBody(RestoreEndpoints::parseBegin, begin -> {
+            if (exchange.isAdmin()) {
+                submitStep(query, exchange, begin);
+            } else {
+                checkRestoreRole(query, exchange, () -> beginInEmptyCluster(query, exchange, begin));
+            }
+        });
+    }
+
+    /** No step that this sends can begin a restore in a cluster with nodes: the forced one is based on no version, so it only joins. */
+    private void beginInEmptyCluster(Query query, Exchange exchange, RestoreStep.Begin begin) {
+        var unforced = new RestoreStep.Begin(begin.basedOnVersion(), begin.clusterId(), begin.exportVersion(), false);
+        if (!begin.isForced()) {
+            submitStep(query, exchange, unforced);
+            return;
+        }
+        callStep(query, exchange, unforced, restore -> {
+            if (restore.isEmpty()) {
+                throw createRoleDenial();
+            }
+            submitStep(query, exchange, new RestoreStep.Begin(0, begin.clusterId(), begin.exportVersion(), true));
+        });
+    }
+
+    /** Runs onPermitted unless a restore into a cluster with nodes is in progress, which only an admin may join or end. */
+    private void checkRestoreRole(Query query, Exchange exchange, Runnable onPermitted) {
+        // No restore has the id 0, so this step only reads.
+        callStep(query, exchange, new RestoreStep.FinishFiles(0, List.of()), restore -> {
+            if (restore.filter(RestoreStatus::hadNodes).isPresent()) {
+                throw createRoleDenial();
+            }
+            onPermitted.run();
+        });
+    }
+
+    private static ApiException createRoleDenial() {
+        return new ApiException(
+                ApiError.PERMISSION_DENIED, "a restore into a cluster with nodes needs a token with the role admin");
     }
 
     void readBans(Query query, Exchange exchange) {
@@ -46,7 +86,13 @@ public record RestoreEndpoints(GraphService service) {
     }
 
     void finishFiles(Query query, Exchange exchange) {
-        exchange.parseBody(RestoreEndpoints::parseFinishFiles, step -> submitStep(query, exchange, step));
+        exchange.parseBody(RestoreEndpoints::parseFinishFiles, step -> {
+            if (exchange.isAdmin()) {
+                submitStep(query, exchange, step);
+            } else {
+                checkRestoreRole(query, exchange, () -> submitStep(query, exchange, step));
+            }
+        });
     }
 
     void endRestore(Query query, Exchange exchange) {
@@ -80,12 +126,19 @@ public record RestoreEndpoints(GraphService service) {
     }
 
     private void submitStep(Query query, Exchange exchange, RestoreStep step) {
-        exchange.<Optional<RestoreStatus>>callService(
-                callback -> service.changeRestore(step, query.getTimeoutMillis(), callback),
+        callStep(
+                query,
+                exchange,
+                step,
                 restore -> exchange.respondWithFields(1, json -> writeRestoreField(json, restore.orElse(null))));
     }
 
-    private static RestoreStep parseBegin(JsonReader reader) throws IOException {
+    private void callStep(
+            Query query, Exchange exchange, RestoreStep step, Consumer<Optional<RestoreStatus>> onApplied) {
+        exchange.callService(callback -> service.changeRestore(step, query.getTimeoutMillis(), callback), onApplied);
+    }
+
+    private static RestoreStep.Begin parseBegin(JsonReader reader) throws IOException {
         Long basedOnVersion = null;
         String clusterId = null;
         Long exportVersion = null;

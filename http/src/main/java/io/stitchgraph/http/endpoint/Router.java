@@ -43,8 +43,8 @@ public record Router(
             case START_LOAD -> operations.startLoad(query, exchange);
             case LOAD_EDGES -> operations.stageEdges(query, exchange);
             case FINISH_LOAD_PART -> operations.finishPart(query, exchange);
-            case STANDBYS -> new StandbyEndpoints(operations.service()).listStandbys(query, exchange);
-            case RECORD_STANDBY -> new StandbyEndpoints(operations.service()).recordStandby(query, exchange);
+            case STANDBYS -> new StandbyEndpoints(restore.service()).listStandbys(query, exchange);
+            case RECORD_STANDBY -> new StandbyEndpoints(restore.service()).recordStandby(query, exchange);
             case SETTINGS -> operations.readSettings(query, exchange);
             case CHANGE_SETTINGS -> operations.changeSettings(query, exchange);
             case REMOVALS -> operations.startRemoval(query, exchange);

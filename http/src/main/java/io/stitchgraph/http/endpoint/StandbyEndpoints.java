@@ -1,41 +1,115 @@
 package io.stitchgraph.http.endpoint;
 
+import io.stitchgraph.http.request.ApiError;
+import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.JsonReader;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.transport.Exchange;
-import io.stitchgraph.protocol.api.OperationService;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.ImportState;
+import io.stitchgraph.protocol.operation.RetentionState;
 import java.io.IOException;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The calls with which a source knows how far its standbys have read. Each method runs on the exchange's HTTP thread. */
-record StandbyEndpoints(OperationService service) {
-    private record Standby(String clusterId, long version) {}
+record StandbyEndpoints(GraphService service) {
+    private record Report(String clusterId, long version) {}
 
     void listStandbys(Query query, Exchange exchange) {
-        submitStandby(query, exchange, new Standby("", 0));
+        readTable(query, exchange, table -> respondWithTable(exchange, table));
     }
 
     void recordStandby(Query query, Exchange exchange) {
-        exchange.parseBody(StandbyEndpoints::parseStandby, standby -> submitStandby(query, exchange, standby));
+        exchange.parseBody(
+                StandbyEndpoints::parseReport,
+                report -> readTable(query, exchange, table -> storeReport(query, exchange, table, report)));
     }
 
-    private void submitStandby(Query query, Exchange exchange, Standby standby) {
-        exchange.<Map<String, Long>>callService(
-                callback -> service.recordStandby(
-                        standby.clusterId(), standby.version(), query.getTimeoutMillis(), callback),
-                versions -> exchange.respondWithFields(1 + versions.size(), json -> {
-                    json.writeArrayFieldStart("standbys");
-                    for (Map.Entry<String, Long> entry : versions.entrySet()) {
-                        json.writeStartObject();
-                        json.writeStringField("clusterId", entry.getKey());
-                        json.writeNumberField("version", entry.getValue());
-                        json.writeEndObject();
-                    }
-                    json.writeEndArray();
-                }));
+    private void storeReport(Query query, Exchange exchange, StandbyTable table, Report report) {
+        var standby = new StandbyTable.Standby(
+                report.clusterId(), report.version(), chooseOwner(exchange, table.findStandby(report.clusterId())));
+        exchange.<ImportState.Status>callService(
+                callback -> service.getImports().readState(query.getTimeoutMillis(), callback),
+                fresh -> storeEntries(query, exchange, table.createChanges(standby, fresh.version())));
     }
 
-    private static Standby parseStandby(JsonReader reader) throws IOException {
+    /** Returns the name of the token that owns the record after this call, or throws a 403. A revoked token owns nothing. */
+    private static String chooseOwner(Exchange exchange, StandbyTable.@Nullable Standby known) {
+        if (known == null || !exchange.isKnownTokenName(known.tokenName())) {
+            return exchange.getTokenName();
+        }
+        if (!exchange.isAdmin() && !known.tokenName().equals(exchange.getTokenName())) {
+            throw new ApiException(
+                    ApiError.PERMISSION_DENIED,
+                    "the token %s has recorded the standby %s, and only that token or one with the role admin can change the record"
+                            .formatted(known.tokenName(), known.clusterId()));
+        }
+        return known.tokenName();
+    }
+
+    private void storeEntries(Query query, Exchange exchange, SequencedMap<String, Long> changes) {
+        Map.Entry<String, Long> change = changes.pollFirstEntry();
+        storeEntry(query, exchange, change.getKey(), change.getValue(), entries -> {
+            if (change.getValue() > 0
+                    && !entries.containsKey(change.getKey())
+                    && entries.size() >= RetentionState.MAX_STANDBY_COUNT) {
+                throw new ApiException(
+                        ApiError.FAILED_PRECONDITION,
+                        "this cluster has the limit of %d standbys; drop one of /v1/standbys by recording version 0 for it"
+                                .formatted(RetentionState.MAX_STANDBY_COUNT / 2));
+            }
+            if (changes.isEmpty()) {
+                createTable(exchange, entries, table -> respondWithTable(exchange, table));
+            } else {
+                storeEntries(query, exchange, changes);
+            }
+        });
+    }
+
+    /** Deleting an absent entry is a read. */
+    private void readTable(Query query, Exchange exchange, Consumer<StandbyTable> onRead) {
+        storeEntry(query, exchange, "", 0, entries -> createTable(exchange, entries, onRead));
+    }
+
+    private void storeEntry(
+            Query query, Exchange exchange, String key, long value, Consumer<Map<String, Long>> onStored) {
+        exchange.callService(
+                callback -> service.getOperations().recordStandby(key, value, query.getTimeoutMillis(), callback),
+                onStored);
+    }
+
+    /** The status is expensive in a large cluster, and rarely needed. */
+    private void createTable(Exchange exchange, Map<String, Long> entries, Consumer<StandbyTable> onCreated) {
+        var table = new StandbyTable(entries, 0);
+        if (table.hasLeaseWithoutVersion()) {
+            exchange.<Long>callService(
+                    callback -> callback.handleSuccess(service.getStatus().oldestVersion()),
+                    oldestVersion -> onCreated.accept(new StandbyTable(entries, oldestVersion)));
+        } else {
+            onCreated.accept(table);
+        }
+    }
+
+    private static void respondWithTable(Exchange exchange, StandbyTable table) {
+        exchange.respondWithFields(1 + table.entries().size(), json -> {
+            json.writeArrayFieldStart("standbys");
+            for (StandbyTable.Standby standby : table.listStandbys()) {
+                json.writeStartObject();
+                json.writeStringField("clusterId", standby.clusterId());
+                json.writeNumberField("version", standby.version());
+                if (!standby.tokenName().isEmpty()) {
+                    json.writeStringField("tokenName", standby.tokenName());
+                }
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        });
+    }
+
+    private static Report parseReport(JsonReader reader) throws IOException {
         String clusterId = null;
         Long version = null;
         reader.startObject();
@@ -46,7 +120,7 @@ record StandbyEndpoints(OperationService service) {
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
-        return new Standby(
+        return new Report(
                 reader.requireField("clusterId", clusterId),
                 Query.checkRange("version", reader.requireField("version", version), 0, Query.MAX_VERSION));
     }

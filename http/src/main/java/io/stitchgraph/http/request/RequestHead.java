@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey empty if the header is absent
  * @param requiredVersion the unparsed header, or null
  * @param importId the unparsed header, or null
+ * @param restoreId the unparsed header, or null
  * @param requestId the caller's if it is valid, or else a random one
  */
 public record RequestHead(
@@ -50,11 +51,13 @@ public record RequestHead(
         String idempotencyKey,
         @Nullable String requiredVersion,
         @Nullable String importId,
+        @Nullable String restoreId,
         String requestId) {
     public static final AsciiString CLUSTER_ID = AsciiString.cached("stitchgraph-cluster-id");
     public static final AsciiString X_REQUEST_ID = AsciiString.cached("x-request-id");
     public static final AsciiString REQUIRED_VERSION = AsciiString.cached("stitchgraph-required-version");
     public static final AsciiString IMPORT_ID = AsciiString.cached("stitchgraph-import-id");
+    public static final AsciiString RESTORE_ID = AsciiString.cached("stitchgraph-restore-id");
     public static final int MAX_REQUEST_ID_LENGTH = 128;
 
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
@@ -102,6 +105,7 @@ public record RequestHead(
                 headers.get(IDEMPOTENCY_KEY, ""),
                 headers.get(REQUIRED_VERSION),
                 headers.get(IMPORT_ID),
+                headers.get(RESTORE_ID),
                 chooseRequestId(headers.get(X_REQUEST_ID)));
     }
 
@@ -149,6 +153,7 @@ public record RequestHead(
                 + Objects.toString(fetchSite, "").length()
                 + Objects.toString(requiredVersion, "").length()
                 + Objects.toString(importId, "").length()
+                + Objects.toString(restoreId, "").length()
                 + idempotencyKey.length();
         for (String clusterId : clusterIds) {
             length += clusterId.length();

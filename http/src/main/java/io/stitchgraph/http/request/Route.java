@@ -127,14 +127,21 @@ public enum Route {
     /** Returns whether a failed call leaves a line with its token's name in the log. */
     public boolean isAudited() {
         return switch (this) {
-            case BANS, EXPORT, START_LOAD, CANCEL_OPERATION, BEGIN_RESTORE, ADD_RESTORE_BLOCKS -> true;
+            case BANS,
+                    EXPORT,
+                    START_LOAD,
+                    CANCEL_OPERATION,
+                    BEGIN_RESTORE,
+                    ADD_RESTORE_BLOCKS,
+                    FINISH_RESTORE_FILES,
+                    RECORD_STANDBY -> true;
             default -> role == Role.ADMIN;
         };
     }
 
     /** Returns whether a successful call leaves that line too. A standby applies several increments a second. */
     public boolean isSuccessAudited() {
-        return isAudited() && this != BEGIN_INCREMENT && this != FINISH_INCREMENT;
+        return isAudited() && this != BEGIN_INCREMENT && this != FINISH_INCREMENT && this != RECORD_STANDBY;
     }
 
     /** Returns the value of the Allow header. HAProxy sends its probes with OPTIONS by default. */

@@ -115,6 +115,9 @@ public final class Exchange extends ApiCall {
         if (head.importId() != null && route.role != null) {
             importId = Query.parseLong(RequestHead.IMPORT_ID.toString(), head.importId(), 1, Query.MAX_VERSION);
         }
+        if (head.restoreId() != null && route.role != null) {
+            restoreId = Query.parseLong(RequestHead.RESTORE_ID.toString(), head.restoreId(), 1, Query.MAX_VERSION);
+        }
         query = new Query(head.target(), route);
         timeoutMillis = query.getTimeoutMillis();
     }

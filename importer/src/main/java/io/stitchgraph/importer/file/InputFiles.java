@@ -89,6 +89,11 @@ public final class InputFiles implements Closeable {
         }
     }
 
+    /** Returns the note about a file that a visitor gets as skipped. */
+    public static String describeSkippedFile(String name) {
+        return name + ": skipped, because its name is not that of a data file; pass it alone if it is one";
+    }
+
     public void visitInputs(Unpacker.Visitor visitor) throws IOException {
         for (int index = 0; index < sources.size(); index++) {
             visitSource(index, visitor, new AtomicLong());

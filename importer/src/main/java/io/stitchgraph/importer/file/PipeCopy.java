@@ -13,7 +13,7 @@ import org.apache.commons.io.output.ByteArrayOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes that were read from a pipe: the first in memory, and the rest in a file that no signal leaves behind. */
-final class PipeCopy extends OutputStream {
+public final class PipeCopy extends OutputStream {
     private static final int MAX_BYTES_IN_MEMORY = 16 << 20;
 
     private final ByteArrayOutputStream head = new ByteArrayOutputStream();
@@ -38,7 +38,7 @@ final class PipeCopy extends OutputStream {
     }
 
     /** Invalidates the earlier streams. */
-    InputStream openStream() throws IOException {
+    public InputStream openStream() throws IOException {
         return tail == null
                 ? head.toInputStream()
                 : new SequenceInputStream(

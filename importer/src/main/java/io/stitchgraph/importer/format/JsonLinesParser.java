@@ -81,6 +81,7 @@ public final class JsonLinesParser {
         CLUSTER_ID,
         SHARD,
         SHARD_COUNT,
+        SALVAGE,
         AFTER_VERSION
     }
 
@@ -291,7 +292,7 @@ public final class JsonLinesParser {
             return submitEdge(line, edgeCheck);
         }
         if (tokens.get(Field.END) == JsonToken.VALUE_TRUE) {
-            enterExport().addLastLine();
+            enterExport().addLastLine(tokens.get(Field.SALVAGE) == JsonToken.VALUE_TRUE);
             submitLastLine();
             exportEdgeCount = 0;
             exportBanChangeCount = 0;
@@ -329,8 +330,10 @@ public final class JsonLinesParser {
         String target = getKey(Field.TARGET);
         String type = getKey(Field.TYPE);
         exportEdgeCount++;
-        if (isExportEdge()) {
-            enterExport().addEdgeLine(getVersion());
+        boolean isExportEdge = isExportEdge();
+        long version = isExportEdge ? getVersion() : 0;
+        if (isExportEdge) {
+            enterExport().addEdgeLine(version);
         }
         if (options.skipsMissing
                 && !isInsideExport
@@ -346,6 +349,10 @@ public final class JsonLinesParser {
             return describeInvalidField(Field.TYPE);
         }
         edgeCheck.checkLine(lineNumber, line);
+        if (isExportEdge) {
+            sink.observeExportKey(source, version);
+            sink.observeExportKey(target, version);
+        }
         sink.acceptEdge(
                 lineNumber,
                 addPrefix(options.sourcePrefix, source),
@@ -376,6 +383,7 @@ public final class JsonLinesParser {
         JsonToken banned = tokens.get(Field.BANNED);
         if (node != null && isBareNode()) {
             enterExport().addNodeLine(getVersion());
+            sink.observeExportKey(node, getVersion());
             checkNoPrefix();
             sink.acceptBareNode(lineNumber, node);
             return null;
@@ -386,6 +394,7 @@ public final class JsonLinesParser {
         boolean isFromExport = isExportBanChange();
         if (isFromExport) {
             enterExport().addBanLine(getVersion(), banned == JsonToken.VALUE_TRUE);
+            sink.observeExportKey(node, getVersion());
             exportBanChangeCount++;
         }
         checkNoPrefix();
@@ -455,7 +464,7 @@ public final class JsonLinesParser {
         if (hash == null || secret == null) {
             return "a block needs 32 hexadecimal digits in 'block' and in 'secret'";
         }
-        sink.acceptBlock(secret, hash);
+        sink.acceptBlock(secret, hash, getVersion());
         return null;
     }
 

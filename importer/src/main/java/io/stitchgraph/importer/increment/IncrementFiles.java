@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
@@ -47,11 +48,14 @@ public final class IncrementFiles {
         this.inputs = inputs;
     }
 
-    /** Reads all inputs, and returns their increments in order. Throws unless they are intact and consecutive. */
-    public List<Increment> checkFiles() throws IOException {
+    /** Reads all inputs, and returns their increments in order. Throws unless they are intact and consecutive. noteListener gets a line for each skipped file. */
+    public List<Increment> checkFiles(Consumer<String> noteListener) throws IOException {
         for (int index = 0; index < inputs.getSourceCount(); index++) {
             int sourceIndex = index;
-            visitSource(index, (name, reader) -> files.add(checkFile(name, sourceIndex, reader)));
+            visitSource(
+                    index,
+                    (name, reader) -> files.add(checkFile(name, sourceIndex, reader)),
+                    name -> noteListener.accept(InputFailure.sanitizeMessage(InputFiles.describeSkippedFile(name))));
         }
         files.sort(Comparator.comparingLong((File file) -> file.start().afterVersion())
                 .thenComparingLong(file -> file.start().version()));
@@ -60,7 +64,11 @@ public final class IncrementFiles {
                 .collect(Collectors.groupingBy(File::start, LinkedHashMap::new, Collectors.toList()))
                 .values()) {
             File first = group.getFirst();
-            checkShards(group);
+            // The hours of an idle cluster give equal increments, which have no record to miss.
+            if (first.start().afterVersion() != first.start().version()
+                    || group.stream().anyMatch(file -> file.recordCount() > 1)) {
+                checkShards(group);
+            }
             if (!increments.isEmpty()
                     && !isSuccessor(first.start(), increments.getLast().start())) {
                 throw new InputFailure(
@@ -96,22 +104,25 @@ public final class IncrementFiles {
                         file -> Objects.requireNonNullElse(file.origin().shard(), 0)))
                 .toList();
         for (File file : ownFiles) {
-            visitSource(file.sourceIndex(), (name, reader) -> {
-                if (!name.equals(file.name())) {
-                    return;
-                }
-                if (!reader.hasNext() || !reader.next().equals(file.start())) {
-                    throw new InputFailure(name, "the file has changed since it was checked; import it again");
-                }
-                while (reader.hasNext()) {
-                    ExportRecord record = reader.next();
-                    if (IncrementWriter.isTail(record) == isTail) {
-                        writer.writeRecord(record);
-                    } else if (!isTail) {
-                        return;
-                    }
-                }
-            });
+            visitSource(
+                    file.sourceIndex(),
+                    (name, reader) -> {
+                        if (!name.equals(file.name())) {
+                            return;
+                        }
+                        if (!reader.hasNext() || !reader.next().equals(file.start())) {
+                            throw new InputFailure(name, "the file has changed since it was checked; import it again");
+                        }
+                        while (reader.hasNext()) {
+                            ExportRecord record = reader.next();
+                            if (IncrementWriter.isTail(record) == isTail) {
+                                writer.writeRecord(record);
+                            } else if (!isTail) {
+                                return;
+                            }
+                        }
+                    },
+                    _ -> {});
         }
     }
 
@@ -167,7 +178,7 @@ public final class IncrementFiles {
         }
     }
 
-    private void visitSource(int index, FileReader fileReader) throws IOException {
+    private void visitSource(int index, FileReader fileReader, Consumer<String> skipListener) throws IOException {
         inputs.visitSource(
                 index,
                 new Unpacker.Visitor() {
@@ -182,7 +193,9 @@ public final class IncrementFiles {
                     }
 
                     @Override
-                    public void skipFile(String name) {}
+                    public void skipFile(String name) {
+                        skipListener.accept(name);
+                    }
                 },
                 new AtomicLong());
     }

@@ -8,8 +8,6 @@ import io.stitchgraph.client.EdgeWriter;
 import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ExportRecord;
 import io.stitchgraph.client.IncrementRecord;
-import io.stitchgraph.client.OperationStatus;
-import io.stitchgraph.client.Removal;
 import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
@@ -22,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -47,18 +46,17 @@ public final class IncrementWriter {
     /** Has all acknowledged writes. Each call requires it, so that none outlives a restore of disks that has lost them. */
     private final AtomicLong version = new AtomicLong();
 
-    private final List<String> removedNodes = new ArrayList<>();
-    private final List<Edge> removedEdges = new ArrayList<>();
+    private final RemovalWriter removals;
     private final Map<String, List<String>> blocksBySecret = new LinkedHashMap<>();
     private final Map<String, List<String>> unblocksBySecret = new LinkedHashMap<>();
     private final Map<String, BanChange> lastBanChanges = new LinkedHashMap<>();
     private final List<String> bareNodes = new ArrayList<>();
-    private int removalCount;
 
-    /** target must allow placeholders, because the source may have stored some. */
-    public IncrementWriter(StitchgraphClient target, IncrementRecord.Start start) {
+    /** target must allow placeholders, because the source may have stored some. noteListener gets lines for the operator. */
+    public IncrementWriter(StitchgraphClient target, IncrementRecord.Start start, Consumer<String> noteListener) {
         this.start = start;
         client = target.withImport(importId, version::get);
+        removals = new RemovalWriter(client, start, this::observeVersion, noteListener);
         edges = client.createEdgeWriter(BATCH_SIZE, MAX_CONCURRENT_REQUESTS);
         edges.setVersionListener(this::observeVersion);
     }
@@ -97,25 +95,20 @@ public final class IncrementWriter {
                 unblocksBySecret
                         .computeIfAbsent(unblock.secret(), _ -> new ArrayList<>())
                         .add(unblock.hash());
-            case IncrementRecord.RemovedNode removed -> {
-                removedNodes.add(removed.node());
-                removeIfFull(removedNodes.size());
-            }
-            case IncrementRecord.RemovedEdge removed -> {
-                removedEdges.add(removed.edge());
-                removeIfFull(removedEdges.size());
-            }
+            case IncrementRecord.RemovedNode removed -> removals.removeNode(removed.node());
+            case IncrementRecord.RemovedEdge removed -> removals.removeEdge(removed.edge());
             case IncrementRecord.Start _ -> {}
         }
     }
 
     /** A node must be removed before its block, and unblocked before its ban. */
     public void finishHead() {
-        runRemovals();
+        removals.finishRemovals();
         unblocksBySecret.forEach((secret, hashes) ->
                 splitIntoBatches(hashes).forEach(batch -> observeVersion(client.removeBlocks(secret, batch))));
         blocksBySecret.forEach((secret, hashes) -> splitIntoBatches(hashes)
-                .forEach(batch -> observeVersion(client.addBlocks(secret, batch, /* basedOnVersion= */ 0))));
+                .forEach(batch -> removals.runWithinLimit(
+                        () -> observeVersion(client.addBlocks(secret, batch, /* basedOnVersion= */ 0)))));
         writeBanChanges(true);
         writeBanChanges(false);
         // An unban creates no node, and one that was only banned and unbanned has no other line.
@@ -128,6 +121,11 @@ public final class IncrementWriter {
     public void flushTail() {
         writeBareNodes();
         edges.flush();
+        if (edges.getSkippedCount() > 0) {
+            throw new IllegalStateException(
+                    "the cluster has skipped %d edges of the increment for a blocked node, so it is no exact copy"
+                            .formatted(edges.getSkippedCount()));
+        }
     }
 
     /** The parameters are those of {@link StitchgraphClient#finishIncrement}. */
@@ -140,44 +138,6 @@ public final class IncrementWriter {
                     "another import or a promotion has ended the increment up to version " + start.version());
         }
         return status;
-    }
-
-    private void removeIfFull(int itemCount) {
-        if (itemCount == Removal.MAX_ITEM_COUNT) {
-            runRemovals();
-        }
-    }
-
-    private void runRemovals() {
-        if (!removedNodes.isEmpty()) {
-            runRemoval(Removal.ofNodes(removedNodes, /* blocks= */ false));
-            removedNodes.clear();
-        }
-        if (!removedEdges.isEmpty()) {
-            runRemoval(Removal.ofEdges(removedEdges));
-            removedEdges.clear();
-        }
-    }
-
-    /**
-     * Every attempt at this increment names the same operations, so none that an earlier attempt has started can remove what
-     * this one adds. One that has failed, such as by a cancellation, gets a successor.
-     */
-    private void runRemoval(Removal removal) {
-        String name = "increment-%s-%d-%d-%d-"
-                .formatted(start.clusterId(), start.afterVersion(), start.version(), removalCount++);
-        for (int attempt = 0; ; attempt++) {
-            OperationStatus started = client.startRemoval(removal.withRequestId(name + attempt));
-            OperationStatus ended = client.awaitOperation(started.operationId(), _ -> {});
-            if (ended.state() == OperationStatus.State.DONE) {
-                observeVersion(client.readVersion());
-                return;
-            }
-            if (started.state() == OperationStatus.State.RUNNING) {
-                throw new IllegalStateException(
-                        "the removal %s has failed: %s".formatted(ended.operationId(), ended.error()));
-            }
-        }
     }
 
     /** A request has one reason and one time, so there can be many small ones. */

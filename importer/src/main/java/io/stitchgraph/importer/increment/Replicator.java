@@ -11,11 +11,12 @@ import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,6 @@ public final class Replicator {
     private static final int MAX_STREAM_COUNT = 64;
     private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
-    private static final long REPORT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final Duration LAST_REPORT_TIMEOUT = Duration.ofSeconds(2);
-
     /** None ends while a server of the standby is down, and a cluster refuses more than 16, which would stop the copying. */
     private static final int MAX_RUNNING_RETENTIONS = 8;
 
@@ -43,6 +41,8 @@ public final class Replicator {
 
     private final StitchgraphClient source;
     private final StitchgraphClient target;
+    private final SourceLink link;
+    private final Consumer<String> noteListener;
 
     /** The shards whose tails of lastStart are stored, which a further attempt skips. */
     private final Set<Integer> copiedShardIds = ConcurrentHashMap.newKeySet();
@@ -51,8 +51,9 @@ public final class Replicator {
     private @Nullable ClusterStatus sourceStatus;
     private long statusNanos;
     private long lastImportId;
+
+    /** The afterVersion of the last finished increment, which the source has as the standby's version. */
     private long reportedVersion;
-    private long reportNanos;
 
     /** A version of the standby that has the tails of copiedShardIds. */
     private final AtomicLong copiedVersion = new AtomicLong();
@@ -60,10 +61,12 @@ public final class Replicator {
     private boolean expectsLargeIncrement = true;
     private boolean isSourceIdle;
 
-    /** target must allow placeholders. */
-    public Replicator(StitchgraphClient source, StitchgraphClient target) {
+    /** target must allow placeholders. noteListener gets lines for the operator. */
+    public Replicator(StitchgraphClient source, StitchgraphClient target, Consumer<String> noteListener) {
+        this.noteListener = noteListener;
         this.source = source;
         this.target = target;
+        link = new SourceLink(source, target, noteListener);
     }
 
     /**
@@ -74,7 +77,7 @@ public final class Replicator {
     public Progress copyIncrement() {
         ReplicationStatus before = target.readReplication();
         if (before.state() == ReplicationStatus.State.PROMOTED) {
-            reportPromotion();
+            link.reportPromotion();
             throw new StitchgraphException(
                     ErrorCode.FAILED_PRECONDITION,
                     "the standby has been promoted, and takes no more increments of cluster " + before.clusterId());
@@ -94,19 +97,8 @@ public final class Replicator {
 
     /** Tells the source that the standby needs no version before version, which an erasure waits for. */
     public void reportVersion(long version) {
-        if (version != reportedVersion) {
-            source.recordStandby(Objects.requireNonNull(target.findClusterId()), version);
-            reportedVersion = version;
-            reportNanos = System.nanoTime();
-        }
-    }
-
-    private void reportPromotion() {
-        try {
-            source.withTimeout(LAST_REPORT_TIMEOUT).recordStandby(Objects.requireNonNull(target.findClusterId()), 0);
-        } catch (StitchgraphException _) {
-            // The loss of the source is the usual reason for a promotion.
-        }
+        link.startReport(version);
+        link.awaitReport();
     }
 
     public static boolean isRetryable(StitchgraphException failure) {
@@ -124,6 +116,7 @@ public final class Replicator {
     private Progress copyAfter(ReplicationStatus before) {
         long afterVersion = before.sourceVersion();
         boolean isResumed = before.pendingVersion() > afterVersion;
+        link.startSettingsRead();
         ClusterStatus status = readSourceStatus();
         if (isSourceIdle && !isResumed && source.readVersion() == afterVersion) {
             var start = new IncrementRecord.Start(before.clusterId(), afterVersion, afterVersion, IncrementPart.ALL);
@@ -143,7 +136,7 @@ public final class Replicator {
                 isResumed ? ReadMode.pinned(before.pendingVersion()) : ReadMode.FRESH)) {
             start = (IncrementRecord.Start) reader.next();
             writer = beginIncrement(start, isResumed ? 0 : before.timeMillis());
-            writeRecords(reader, writer);
+            writeRecords(reader, start, writer);
             edgeCount = reader.getEdgeCount();
         }
         if (isParallel) {
@@ -179,32 +172,48 @@ public final class Replicator {
     }
 
     private IncrementWriter beginIncrement(IncrementRecord.Start start, long readTimeMillis) {
-        var writer = new IncrementWriter(target, start);
+        var writer = new IncrementWriter(target, start, noteListener);
         lastImportId = writer.getImportId();
         writer.beginIncrement(/* isStandby= */ true, readTimeMillis);
-        if (reportedVersion == 0 || System.nanoTime() - reportNanos > REPORT_INTERVAL_NANOS) {
-            reportVersion(start.afterVersion() > 0 ? start.afterVersion() : start.version());
+        if (reportedVersion != start.version()) {
+            link.startReport(start.afterVersion() > 0 ? start.afterVersion() : start.version());
+        }
+        if (reportedVersion == 0) {
+            link.awaitReport(); // The source may not know this standby yet, and the increment may take hours.
         }
         return writer;
     }
 
     private ReplicationStatus finishIncrement(IncrementWriter writer, ReplicationStatus before, ClusterStatus status) {
+        link.awaitReport();
+        reportedVersion = before.sourceVersion();
+        link.copySettings();
         return writer.finishIncrement(/* continues= */ false, followRetention(before, status.oldestVersion()));
     }
 
     /** In one stream, the head precedes the tail. */
-    private static void writeRecords(ExportReader reader, IncrementWriter writer) {
-        boolean isInHead = true;
-        while (reader.hasNext()) {
-            ExportRecord record = reader.next();
-            if (isInHead && IncrementWriter.isTail(record)) {
-                writer.finishHead();
-                isInHead = false;
+    private static void writeRecords(ExportReader reader, IncrementRecord.Start start, IncrementWriter writer) {
+        ExportRecord firstOfTail = null;
+        try (var removals = new RemovalSpool()) {
+            while (firstOfTail == null && reader.hasNext()) {
+                ExportRecord record = reader.next();
+                if (IncrementWriter.isTail(record)) {
+                    firstOfTail = record;
+                } else if (!removals.addRecord(record)) {
+                    writer.writeRecord(record);
+                }
             }
-            writer.writeRecord(record);
+            removals.readRecords(start.version(), writer::writeRecord);
+        } catch (IOException failure) {
+            throw new IllegalStateException(
+                    "cannot keep the increment's removals in %s: %s; set TMPDIR"
+                            .formatted(System.getProperty("java.io.tmpdir"), failure.getMessage()),
+                    failure);
         }
-        if (isInHead) {
-            writer.finishHead();
+        writer.finishHead();
+        if (firstOfTail != null) {
+            writer.writeRecord(firstOfTail);
+            reader.forEachRemaining(writer::writeRecord);
         }
     }
 

@@ -78,8 +78,15 @@ public final class InputReader implements Unpacker.Visitor {
 
         /** Reads only the exports among the regular files. */
         public RecordSink scanExports(long maxBadRowCount, PrintWriter errorWriter) throws IOException {
+            return scanExports(_ -> _ -> {}, maxBadRowCount, errorWriter);
+        }
+
+        /** createConsumer returns the consumer for the source at an index. */
+        public RecordSink scanExports(
+                IntFunction<RecordSink.EdgeConsumer> createConsumer, long maxBadRowCount, PrintWriter errorWriter)
+                throws IOException {
             var sink = new RecordSink(options, _ -> {}, errorWriter, maxBadRowCount);
-            readInParallel(sink, _ -> _ -> {}, (index, sourceSink) -> {
+            readInParallel(sink, createConsumer, (index, sourceSink) -> {
                 if (files.isRereadable(index) && options.readsExports()) {
                     files.visitSource(index, new ExportVisitor(options, sourceSink), new AtomicLong());
                 }
@@ -213,8 +220,7 @@ public final class InputReader implements Unpacker.Visitor {
     @Override
     public void skipFile(String name) {
         if (sink != null) {
-            sink.printMessage(
-                    name + ": skipped, because its name is not that of a data file; pass it alone if it is one");
+            sink.printMessage(InputFiles.describeSkippedFile(name));
         }
     }
 

@@ -15,6 +15,7 @@ public final class ExportSummary {
     private boolean hasEdgeLine;
     private boolean hasNodeLine;
     private boolean hasLastLine;
+    private boolean isSalvage;
     private boolean hasSeveralShards;
 
     public void addEdgeLine(long edgeVersion) {
@@ -39,8 +40,14 @@ public final class ExportSummary {
     }
 
     /** Notes a last line, whether or not it is valid. */
-    public void addLastLine() {
+    public void addLastLine(boolean isOfSalvage) {
         hasLastLine = true;
+        isSalvage = isOfSalvage;
+    }
+
+    /** A salvage is no version of its cluster. Those of releases before 0.7.0 do not say what they are. */
+    public boolean isSalvage() {
+        return isSalvage;
     }
 
     void setOrigin(long exportVersion, @Nullable ExportOrigin exportOrigin) {

@@ -14,11 +14,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +35,9 @@ public final class RecordSink {
         /** Precedes the first record of each export. */
         default void beginExport() throws IOException {}
 
+        /** Receives each key of each record of an export, with the record's version. */
+        default void observeExportKey(String key, long version) {}
+
         /** Follows the last edge of each export. */
         default void endExport() {}
     }
@@ -49,7 +50,7 @@ public final class RecordSink {
     private final List<String> bareNodes = new ArrayList<>();
     private final Map<String, String> headerLocationsByKey = new LinkedHashMap<>();
     private final ExportSet exports = new ExportSet();
-    private final Map<BlockHash, Set<BlockHash>> blocksBySecret = new LinkedHashMap<>();
+    private final Map<BlockHash, Map<BlockHash, Long>> blocksBySecret = new LinkedHashMap<>();
     private final PrintWriter errorWriter;
     private final long maxBadRowCount;
     private final AtomicLong badRowCount;
@@ -58,6 +59,7 @@ public final class RecordSink {
     private String lastValidType = Edge.DEFAULT_TYPE;
     private long edgeCount;
     private long missingCellCount;
+    private boolean hasRecordOutsideExport;
 
     public RecordSink(InputOptions options, EdgeConsumer edgeConsumer, PrintWriter errorWriter, long maxBadRowCount) {
         this(options, edgeConsumer, errorWriter, maxBadRowCount, new AtomicLong());
@@ -90,7 +92,9 @@ public final class RecordSink {
         exports.addAll(sibling.exports);
         bareNodes.addAll(sibling.bareNodes);
         headerLocationsByKey.putAll(sibling.headerLocationsByKey);
-        sibling.blocksBySecret.forEach((secret, hashes) -> getBlocks(secret).addAll(hashes));
+        sibling.blocksBySecret.forEach(
+                (secret, versions) -> versions.forEach((hash, version) -> addBlock(secret, hash, version)));
+        hasRecordOutsideExport |= sibling.hasRecordOutsideExport;
         edgeCount += sibling.edgeCount;
         missingCellCount += sibling.missingCellCount;
     }
@@ -146,6 +150,7 @@ public final class RecordSink {
     void acceptValidEdge(Edge edge) throws IOException {
         edgeConsumer.acceptEdge(edge);
         edgeCount++;
+        hasRecordOutsideExport |= !exports.isInsideFile();
     }
 
     private boolean isValidKey(String key) {
@@ -162,7 +167,9 @@ public final class RecordSink {
             if (change.version() == 0) {
                 banOrder.addChange(change.node(), change.banned(), inputName, lineNumber);
             }
-            bans.addChange(change, exports.isInsideFile() && change.version() > 0);
+            boolean isFromExport = exports.isInsideFile() && change.version() > 0;
+            hasRecordOutsideExport |= !isFromExport;
+            bans.addChange(change, isFromExport);
         }
     }
 
@@ -174,9 +181,13 @@ public final class RecordSink {
         }
     }
 
-    public void acceptBlock(BlockHash secret, BlockHash hash) throws IOException {
+    public void acceptBlock(BlockHash secret, BlockHash hash, long version) throws IOException {
         edgeConsumer.beginNodeRecord();
-        getBlocks(secret).add(hash);
+        addBlock(secret, hash, version);
+    }
+
+    public void observeExportKey(String key, long version) {
+        edgeConsumer.observeExportKey(key, version);
     }
 
     /** Precedes the first line of an export. */
@@ -240,13 +251,18 @@ public final class RecordSink {
         return bareNodes;
     }
 
-    /** Returns the hashes of the exports' blocks, by their secret. */
-    public Map<BlockHash, Set<BlockHash>> getBlocks() {
+    /** Returns the hashes of the exports' blocks by their secret, each with the last version that is known to have it. */
+    public Map<BlockHash, Map<BlockHash, Long>> getBlocks() {
         return blocksBySecret;
     }
 
-    private Set<BlockHash> getBlocks(BlockHash secret) {
-        return blocksBySecret.computeIfAbsent(secret, _ -> new LinkedHashSet<>());
+    private void addBlock(BlockHash secret, BlockHash hash, long version) {
+        blocksBySecret.computeIfAbsent(secret, _ -> new LinkedHashMap<>()).merge(hash, version, Math::max);
+    }
+
+    /** Returns true if the input has an edge or a ban change that is not part of an export. */
+    public boolean hasRecordOutsideExport() {
+        return hasRecordOutsideExport;
     }
 
     public ExportSet getExports() {

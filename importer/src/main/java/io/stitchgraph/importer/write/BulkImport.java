@@ -101,6 +101,7 @@ public final class BulkImport {
                 throw new IOException("the input has " + formatCount(sink.getBadRowCount(), "bad row")
                         + ", which an explicit --max-bad-rows would skip");
             }
+            EndedBlocks.dropBlocks(plan, sink, errorWriter);
             clusterWriter.getSession().admitExports(sink); // A pipe shows its exports only now.
             clusterWriter.checkBanLists(sink);
             finishPart(sink, computeDigest(edgeDigest, sink), progressListener);
@@ -175,7 +176,8 @@ public final class BulkImport {
         // The end of the part releases its edges, which must not outlive its bans or the beginning of its restore.
         clusterWriter.verifyWrites();
         load.setRequiredVersion(clusterWriter::getRequiredVersion);
-        if (sink.getBans().getBannedNodes().isEmpty()) {
+        load.setRestore(clusterWriter.getSession()::getExactRestoreId);
+        if (sink.getBans().getBannedNodes().isEmpty() && sink.getBlocks().isEmpty()) {
             load.finishPart(sink.getEdgeCount(), digest);
             return;
         }

@@ -36,6 +36,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
             @Nullable RestoreStatus incompleteRestore) {}
 
     private final StitchgraphClient client;
+    private final StitchgraphClient placeholderClient;
     private final StitchgraphClient exportClient;
     private final EdgeWriter plainWriter;
     private final EdgeWriter exportWriter;
@@ -74,8 +75,9 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         this.errorWriter = errorWriter;
         inputOptions = input;
         client = new StitchgraphClient(options);
-        exportClient = new StitchgraphClient(options.setAllowPlaceholders(true));
         session = new RestoreSession(client, input, mode, expectsEveryShard, this::addAcknowledgedVersion);
+        placeholderClient = new StitchgraphClient(options.setAllowPlaceholders(true));
+        exportClient = placeholderClient.withRestore(session::getExactRestoreId);
         acknowledgedVersions = new AcknowledgedVersions(this::hasWrites, session::beginAgain);
         plainWriter = requireEarlierWrites(client).createEdgeWriter(batchSize, concurrency);
         exportWriter = requireEarlierWrites(exportClient).createEdgeWriter(batchSize, concurrency);
@@ -204,7 +206,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     public ExportConflicts writeBans(RecordSink sink) {
         BanSet bans = sink.getBans();
         checkBanLists(sink);
-        new ExportBlocks(client, sink, errorWriter).writeBlocks(this::observeVersion);
+        new ExportBlocks(exportClient, sink, errorWriter).writeBlocks(this::observeVersion);
         conflicts = banWriter.writeExportBans(bans, errorWriter);
         writeListStates(bans, bans.selectNodes(state -> !state.isFromExport() && state.banned()), true);
         verifyWrites();
@@ -257,7 +259,7 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     @Override
     public void close() {
         client.close();
-        exportClient.close();
+        placeholderClient.close();
     }
 
     /** An edge that outlived its bans, or the beginning of its restore, would be served without those bans. */

@@ -34,7 +34,8 @@ public final class ExportBlocks {
     public ExportBlocks(StitchgraphClient client, RecordSink sink, PrintWriter errorWriter) {
         this.client = client;
         this.errorWriter = errorWriter;
-        sink.getBlocks().forEach((secret, hashes) -> hashesBySecret.put(secret, new LinkedHashSet<>(hashes)));
+        sink.getBlocks()
+                .forEach((secret, versions) -> hashesBySecret.put(secret, new LinkedHashSet<>(versions.keySet())));
     }
 
     /** Prints the cluster's nodes that the exports block, and drops their blocks. */

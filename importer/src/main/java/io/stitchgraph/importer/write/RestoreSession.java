@@ -4,6 +4,7 @@ import static io.stitchgraph.platform.TerminalText.formatCount;
 
 import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.ExportFile;
+import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.importer.column.InputOptions;
@@ -38,6 +39,7 @@ public final class RestoreSession {
     private final boolean expectsEveryShard;
     private final LongConsumer versionListener;
     private boolean isAdmitted;
+    private volatile boolean hasOnlyOneExport;
     private List<String> clusterIds = List.of();
     private long exportVersion;
     private volatile @Nullable RestoreStatus restore;
@@ -84,6 +86,7 @@ public final class RestoreSession {
     public void admitExports(RecordSink sink) throws IOException {
         checkExports(sink, options, mode);
         List<ExportSummary> files = sink.getExports().getAllFiles();
+        hasOnlyOneExport = isOneExport(sink);
         if (isAdmitted || files.isEmpty()) {
             return;
         }
@@ -145,6 +148,26 @@ public final class RestoreSession {
         return joined == null ? NO_RESTORE : joined.id();
     }
 
+    /** Like {@link #getRestoreId}, but NO_RESTORE unless every record of this run is of one export. Any thread may call it. */
+    long getExactRestoreId() {
+        return hasOnlyOneExport ? getRestoreId() : NO_RESTORE;
+    }
+
+    /** Returns true if this run has one export, and the cluster has been restored from an older one of the same cluster. */
+    public boolean followsOlderExport() {
+        if (!hasOnlyOneExport) {
+            return false;
+        }
+        RestoreStatus joined = restore;
+        if (joined != null
+                && Objects.equals(joined.clusterId(), findFirstClusterId())
+                && joined.exportVersions().stream().anyMatch(version -> version < exportVersion)) {
+            return true;
+        }
+        ReplicationStatus copy = client.readReplication();
+        return clusterIds.contains(copy.clusterId()) && copy.sourceVersion() < exportVersion;
+    }
+
     /**
      * States that every record of sink is stored, and returns the restore that is then in progress. It fails without effect
      * if the cluster lacks requiredVersion.
@@ -202,6 +225,15 @@ public final class RestoreSession {
     private ClusterStatus readStatus() {
         client.readVersion();
         return client.getStatus();
+    }
+
+    private static boolean isOneExport(RecordSink sink) {
+        List<ExportSummary> files = sink.getExports().getCompleteFiles();
+        return isExact(sink)
+                && !sink.hasRecordOutsideExport()
+                && files.stream().noneMatch(file -> file.isSalvage() || file.findClusterId() == null)
+                && streamClusterIds(files).count() == 1
+                && files.stream().map(ExportSummary::getVersion).distinct().count() == 1;
     }
 
     /** Several versions of one cluster belong together only around a whole export, as salvages do around a backup. */

@@ -30,6 +30,11 @@ public interface Callback<T> {
         return ImportState.NO_IMPORT;
     }
 
+    /** Returns the restore whose export the caller's write is of, or 0. */
+    default long getRestoreId() {
+        return 0;
+    }
+
     /** Returns a callback that passes everything on to this one, and a result through mapper. */
     default <S> Callback<S> mapResult(Function<S, T> mapper) {
         Callback<T> next = this;
@@ -57,6 +62,11 @@ public interface Callback<T> {
             @Override
             public long getImportId() {
                 return next.getImportId();
+            }
+
+            @Override
+            public long getRestoreId() {
+                return next.getRestoreId();
             }
 
             @Override

@@ -22,7 +22,10 @@ public sealed interface ImportStep {
      * @param continues true if another increment follows, so that the cluster takes no other write in between
      * @param sourceOldestVersion replaces that of the state unless it is lower
      */
-    record Finish(long importId, boolean continues, long sourceOldestVersion) implements ImportStep {}
+    record Finish(long importId, boolean continues, long sourceOldestVersion) implements ImportStep {
+        /** The root's own step in a restore. It finishes no import, and only expires the writes that were resolved before it. */
+        public static final Finish FENCE = new Finish(ImportState.NO_IMPORT, false, 0);
+    }
 
     /** Ends a standby or an import. Unless isForced, it needs a complete copy of some version of the source. */
     record Promote(boolean isForced) implements ImportStep {}

@@ -19,14 +19,19 @@ import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.operation.RemovalTable;
+import io.stitchgraph.protocol.operation.RetentionState;
 import io.stitchgraph.protocol.operation.Settings;
 import io.stitchgraph.protocol.operation.UploadVolume;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,6 +112,9 @@ public final class OperationLeader {
 
     public void handleCall(Caller caller, OperationRequest request) {
         switch (request) {
+            // The record would evict another standby's.
+            case OperationChange.RecordStandby record
+            when exceedsStandbyLimit(record) -> logChange(caller, request, BARRIER);
             case OperationChange change -> logChange(caller, request, change);
             // A deposed leader would deny a new operation, or show an ended one as running.
             case OperationRequest.ReadStatuses _ -> logChange(caller, request, BARRIER);
@@ -183,6 +191,37 @@ public final class OperationLeader {
                 .anyMatch(kind -> kind == OperationKind.LOAD || kind == OperationKind.REMOVAL);
     }
 
+    /** Returns true if a write that bypasses the reports has been accepted or is being logged, and may still take effect. */
+    public boolean hasAcceptedWrite() {
+        return table.get().records().stream()
+                        .filter(record -> !record.isEnded())
+                        .anyMatch(record -> record.getKind() == OperationKind.REMOVAL
+                                || record.parts().stream().anyMatch(LoadPart::isFinished))
+                || pendingChanges.stream()
+                        .map(Pending::request)
+                        .anyMatch(request -> request instanceof OperationChange.StartRemoval
+                                || request instanceof OperationChange.FinishPart
+                                || request instanceof OperationChange.ChangeBlocks);
+    }
+
+    /** Returns true, and logs a change towards its failure, while a removal is unfinished or its start is being logged. */
+    public boolean cancelRemovals(String reason) {
+        List<OperationChange> changes = table.get().records().stream()
+                .filter(record -> record.getKind() == OperationKind.REMOVAL && !record.isEnded())
+                .<OperationChange>map(record -> new OperationChange.Fail(record.id(), reason))
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (pendingChanges.stream().anyMatch(pending -> pending.request() instanceof OperationChange.StartRemoval)) {
+            changes.add(BARRIER);
+        }
+        for (OperationChange change : changes) {
+            if (change.equals(BARRIER)
+                    || pendingChanges.stream().noneMatch(pending -> change.equals(pending.request()))) {
+                logChange(null, change, change);
+            }
+        }
+        return !changes.isEmpty();
+    }
+
     /** For an operation without a coordinator. */
     public void setProgress(OperationRecord record, OperationProgress progress) {
         getActivity(record).progress = progress;
@@ -212,6 +251,20 @@ public final class OperationLeader {
                 return;
             }
         }
+    }
+
+    private boolean exceedsStandbyLimit(OperationChange.RecordStandby record) {
+        Set<String> keys =
+                new HashSet<>(removals.get().retention().standbyVersions().keySet());
+        Stream.concat(pendingChanges.stream().map(Pending::request), Stream.of(record))
+                .forEach(request -> {
+                    if (request instanceof OperationChange.RecordStandby(String key, long version) && version > 0) {
+                        keys.add(key);
+                    }
+                });
+        return record.version() > 0
+                && keys.size() > RetentionState.MAX_STANDBY_COUNT
+                && !removals.get().retention().standbyVersions().containsKey(record.clusterId());
     }
 
     private static void sendRefusal(Caller caller, @Nullable String refusal) {

@@ -27,7 +27,8 @@ final class RuleCapacity {
             long byteCount = check.ruleBytes() * replicaCounts.getOrDefault(server.id(), 0)
                     + (long) check.blockCount() * BlockList.BYTES_PER_BLOCK * capacity.blockCopyCount();
             if (byteCount > capacity.spareRuleBytes()) {
-                return "the heap of server %d has %d KiB left for removals and blocks, and this request needs %d KiB. Restart it with a larger heap"
+                // The importer recognizes this text.
+                return "the heap of server %d has %d KiB left for removals and blocks, and this request needs %d KiB. Restart it with a larger heap, or free the memory of earlier removals with 'stitchgraph retain'"
                         .formatted(server.id(), capacity.spareRuleBytes() >> 10, Math.ceilDiv(byteCount, 1 << 10));
             }
         }

@@ -459,7 +459,7 @@ public final class Gateway implements GraphService {
         var request = new Request<>(callback) {
             @Override
             public void start() {
-                WriteFence.runIfAdmitted(services, this, this::callRoot);
+                WriteFence.runIfWritable(services, this, this::callRoot);
             }
 
             private void callRoot() {

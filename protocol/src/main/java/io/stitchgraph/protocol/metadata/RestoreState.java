@@ -40,6 +40,12 @@ public record RestoreState(
     private static final int MAX_EXPORT_COUNT = 256;
     private static final int MAX_DESCRIBED_SHARD_COUNT = 10;
 
+    /**
+     * Stands for the writes that are not of the restore's one export: a part of an export that nothing can complete. Release 0.6.0
+     * stores it like any file, and then records no exact copy either.
+     */
+    private static final LoadedFile OTHER_WRITES = new LoadedFile("", 0, 0, 2);
+
     /** The files of one version of one cluster. missingShards is never modified. */
     public record Export(String clusterId, long version, int shardCount, BitSet missingShards) {
         static Export decode(ByteReader reader) {
@@ -133,6 +139,8 @@ public record RestoreState(
     /** Takes time linear in the sizes of step and of this state. */
     public RestoreState applyStep(RestoreStep step) {
         return switch (step) {
+            case RestoreStep.Begin begin
+            when mayBeExact() && admitsOtherExport(begin) -> withOtherWrites().applyStep(begin);
             case RestoreStep.Begin begin ->
                 new RestoreState(
                         id,
@@ -149,6 +157,20 @@ public record RestoreState(
         };
     }
 
+    /** Returns the step that must precede a write which is not of the restore's export. */
+    public RestoreStep createOtherWriteStep() {
+        return new RestoreStep.FinishFiles(id, List.of(OTHER_WRITES));
+    }
+
+    public RestoreState withOtherWrites() {
+        return applyStep(createOtherWriteStep());
+    }
+
+    /** Returns true if the cluster was empty at the beginning, and has had no announcement of a write from outside one export. */
+    public boolean mayBeExact() {
+        return lastReadableVersion == 0 && minVersion == 0 && exports.stream().noneMatch(RestoreState::isOtherWrites);
+    }
+
     /** Every server holds a copy, so the size is bounded. */
     public boolean exceedsLimits() {
         return Math.max(exports.size(), clusterIds.size()) > MAX_EXPORT_COUNT && !isComplete();
@@ -160,7 +182,7 @@ public record RestoreState(
 
     /** Returns the export that the cluster equals: it began without nodes, and has all of that export and nothing of another. */
     public @Nullable Export findOnlyExport() {
-        return lastReadableVersion == 0
+        return mayBeExact()
                         && isComplete()
                         && exports.size() == 1
                         && clusterIds.size() == 1
@@ -171,19 +193,34 @@ public record RestoreState(
 
     public RestoreStatus createStatus() {
         String clusterId = findIncompleteClusterId();
-        String missingPart = exports.stream()
+        List<Export> loaded =
+                exports.stream().filter(export -> !isOtherWrites(export)).toList();
+        String missingPart = loaded.stream()
                 .filter(export -> export.clusterId().equals(clusterId))
                 .max(Comparator.comparingLong(Export::version))
                 .map(Export::describeMissingShards)
-                .orElse("no export" + (clusterId == null || exports.isEmpty() ? "" : " of cluster " + clusterId)
+                .orElse("no export" + (clusterId == null || loaded.isEmpty() ? "" : " of cluster " + clusterId)
                         + (minVersion == 0 ? "" : " of version " + minVersion + " or later")
                         + " is known to be loaded whole");
         return new RestoreStatus(
                 id,
                 "a restore is incomplete, so checks and reads are refused: " + missingPart
                         + "; import what is missing, or accept the partial graph with 'stitchgraph cluster end-restore'",
-                exports.stream().map(Export::version).distinct().toList(),
-                clusterIds.isEmpty() ? "" : clusterIds.getFirst());
+                loaded.stream().map(Export::version).distinct().toList(),
+                clusterIds.isEmpty() ? "" : clusterIds.getFirst(),
+                lastReadableVersion > 0);
+    }
+
+    private static boolean isOtherWrites(Export export) {
+        return export.clusterId().isEmpty() && export.shardCount() == OTHER_WRITES.shardCount();
+    }
+
+    /** Version 0 is unknown. A second cluster counts through clusterIds, because without isForced its loader may still refuse it. */
+    private boolean admitsOtherExport(RestoreStep.Begin begin) {
+        return newestVersion != 0
+                && begin.exportVersion() != 0
+                && begin.exportVersion() != newestVersion
+                && (clusterIds.isEmpty() || clusterIds.contains(begin.clusterId()));
     }
 
     /** Returns the first of clusterIds that has no whole export. */

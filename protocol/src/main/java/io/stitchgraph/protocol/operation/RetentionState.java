@@ -15,6 +15,7 @@ import java.util.TreeMap;
  * @param operationId that retention
  * @param lastChangeVersion the last version before startVersion that is not the start of a retention
  * @param standbyVersions the version after which each standby reads its next increment, by its clusterId. None precedes oldestVersion.
+ *     An entry of at least {@link #LEASE_OFFSET} is a lease instead.
  */
 public record RetentionState(
         long oldestVersion,
@@ -24,7 +25,10 @@ public record RetentionState(
         Map<String, Long> standbyVersions) {
     public static final RetentionState NONE = new RetentionState(0, 0, 0, 0, Map.of());
 
-    private static final int MAX_STANDBY_COUNT = 64;
+    public static final int MAX_STANDBY_COUNT = 64;
+
+    /** Exceeds every version, so no retention drops such an entry, and no erasure of release 0.6.0 waits for it. */
+    public static final long LEASE_OFFSET = 1L << 53;
 
     static RetentionState decode(ByteReader reader) {
         return new RetentionState(
@@ -66,6 +70,13 @@ public record RetentionState(
                     .getKey());
         }
         return new RetentionState(oldestVersion, startVersion, operationId, lastChangeVersion, versions);
+    }
+
+    /** Returns the highest version that a standby has reported, or 0. */
+    public long findNewestStandbyVersion() {
+        return standbyVersions.values().stream()
+                .filter(version -> version < LEASE_OFFSET)
+                .reduce(0L, Math::max);
     }
 
     /** Returns true if record is a retention that has raised the oldest version, which cannot be undone. */

@@ -20,10 +20,12 @@ public abstract class Request<T> {
     private long startNanos;
     private long timeoutNanos;
     private long importId;
+    private long restoreId;
 
     public Request(Callback<T> callback) {
         this.callback = callback;
         importId = callback.getImportId();
+        restoreId = callback.getRestoreId();
     }
 
     public abstract void start();
@@ -40,11 +42,12 @@ public abstract class Request<T> {
         setTimeout(parent.startNanos, parent.timeoutNanos);
     }
 
-    /** Starts newChild with this request's timeout and import. It replaces an earlier child, and ends with this request at the latest. */
+    /** Starts newChild with this request's timeout, import and restore. It replaces an earlier child, and ends with this request at the latest. */
     public final void startChild(Request<?> newChild) {
         child = newChild;
         newChild.inheritTimeout(this);
         newChild.importId = importId;
+        newChild.restoreId = restoreId;
         newChild.start();
     }
 
@@ -85,6 +88,10 @@ public abstract class Request<T> {
 
     public final long getImportId() {
         return importId;
+    }
+
+    public final long getRestoreId() {
+        return restoreId;
     }
 
     public final boolean isDone() {

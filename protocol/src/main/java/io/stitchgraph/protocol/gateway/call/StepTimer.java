@@ -81,4 +81,9 @@ public final class StepTimer<T> implements Callback<T> {
     public long getImportId() {
         return callback.getImportId();
     }
+
+    @Override
+    public long getRestoreId() {
+        return callback.getRestoreId();
+    }
 }

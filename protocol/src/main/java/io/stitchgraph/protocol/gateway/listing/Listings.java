@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.ExportChunk.Section;
+import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.Increment;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
@@ -134,7 +135,12 @@ public final class Listings {
             ReadMode mode, LongFunction<ExportChunk.Position> positionAt, Callback<ExportChunk> callback) {
         Read.Body<ExportChunk> body = (read, version) -> {
             ExportChunk.Position position = positionAt.apply(version);
-            if (position.getAfterVersion() == 0) {
+            ImportState imports = services.context().view().getMetadata().imports();
+            if (imports.isReadOnly() && imports.applied().version() == 0 && isPartOfCopy(position.section())) {
+                read.fail(
+                        ErrorCode.FAILED_PRECONDITION,
+                        imports.describeReadOnly() + ", and has no export while its first copy is incomplete");
+            } else if (position.getAfterVersion() == 0) {
                 readExportChunk(read, position); // The empty graph needs no history.
             } else {
                 services.metadataBarrier()
@@ -144,6 +150,11 @@ public final class Listings {
         };
         var read = new Read<>(services, mode, body, callback);
         return positionAt.apply(0).section() == Section.KEYS ? read.allowDuringRestore() : read;
+    }
+
+    /** Returns whether section belongs to an export that stands for the whole graph. */
+    private static boolean isPartOfCopy(Section section) {
+        return section != Section.KEYS && section != Section.SALVAGE && section != Section.UNSHIPPED_EDGES;
     }
 
     private <T> void readFirstPage(

@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.placement.Placement;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -59,6 +60,18 @@ public final class ImportCalls implements ImportService {
     /** Runs start, which begins an operation that changes the graph and answers callback, if the {@link WriteFence} admits it.
      * start receives the rest of timeoutMillis. */
     public void runIfAdmitted(long timeoutMillis, Callback<?> callback, LongConsumer start) {
+        runAfterFence(
+                timeoutMillis, callback, start, (request, next) -> WriteFence.runIfAdmitted(services, request, next));
+    }
+
+    /** Like {@link #runIfAdmitted}, for a call that does not change the graph by itself. */
+    public void runIfWritable(long timeoutMillis, Callback<?> callback, LongConsumer start) {
+        runAfterFence(
+                timeoutMillis, callback, start, (request, next) -> WriteFence.runIfWritable(services, request, next));
+    }
+
+    private void runAfterFence(
+            long timeoutMillis, Callback<?> callback, LongConsumer start, BiConsumer<Request<?>, Runnable> fence) {
         var onChecked = new Callback<Long>() {
             @Override
             public void handleSuccess(Long remainingMillis) {
@@ -74,12 +87,16 @@ public final class ImportCalls implements ImportService {
             public long getImportId() {
                 return callback.getImportId();
             }
+
+            @Override
+            public long getRestoreId() {
+                return callback.getRestoreId();
+            }
         };
         startRequest(
                 timeoutMillis,
                 onChecked,
-                request -> WriteFence.runIfAdmitted(
-                        services,
+                request -> fence.accept(
                         request,
                         () -> request.complete(Math.max(
                                 1,

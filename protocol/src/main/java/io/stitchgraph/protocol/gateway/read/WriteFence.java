@@ -10,11 +10,14 @@ import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Dispatcher;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
+import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.ImportRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the {@link ImportState} admits a write. A write asks after each of its lookups. If a step of an import
@@ -26,8 +29,35 @@ public final class WriteFence {
 
     private WriteFence() {}
 
-    /** Returns true if request is an ordinary write, and the cluster is writable at every version that this gateway has seen. */
+    /** Returns true if {@link #runIfAdmitted} would admit request at once. */
     public static boolean isOpen(Services services, Request<?> request) {
+        return isWritable(services, request) && findExactRestore(services, request) == null;
+    }
+
+    /** Runs onAdmitted, possibly before this returns, or fails request. A write from outside a restore first ends that one's exactness. */
+    public static void runIfAdmitted(Services services, Request<?> request, Runnable onAdmitted) {
+        runIfWritable(services, request, () -> {
+            RestoreState restore = findExactRestore(services, request);
+            if (restore == null) {
+                onAdmitted.run();
+            } else {
+                services.dispatcher()
+                        .startCall(
+                                Placement.ROOT,
+                                new GroupRequest.ChangeRestore(restore.createOtherWriteStep()),
+                                Call.createFor(request, _ -> onAdmitted.run()));
+            }
+        });
+    }
+
+    /** Returns the restore in progress if it may still give an exact copy, and request is not part of it. */
+    private static @Nullable RestoreState findExactRestore(Services services, Request<?> request) {
+        RestoreState restore = services.context().view().getMetadata().content().restore();
+        return restore != null && restore.id() != request.getRestoreId() && restore.mayBeExact() ? restore : null;
+    }
+
+    /** Returns true if request is an ordinary write, and the cluster is writable at every version that this gateway has seen. */
+    private static boolean isWritable(Services services, Request<?> request) {
         ClusterView view = services.context().view();
         StreamMessage.Metadata metadata = view.getMetadata();
         return request.getImportId() == ImportState.NO_IMPORT
@@ -35,13 +65,13 @@ public final class WriteFence {
                 && !metadata.imports().isReadOnly();
     }
 
-    /** Runs onAdmitted, possibly before this returns, or fails request. */
-    public static void runIfAdmitted(Services services, Request<?> request, Runnable onAdmitted) {
+    /** Like {@link #runIfAdmitted}, for a call that does not change the graph by itself. */
+    public static void runIfWritable(Services services, Request<?> request, Runnable onAdmitted) {
         if (request.isDone()) {
             return; // Another part has been refused, and the client may have been told that nothing is stored.
         }
         ClusterView view = services.context().view();
-        if (isOpen(services, request)) {
+        if (isWritable(services, request)) {
             onAdmitted.run();
         } else if (request.getImportId() != ImportState.NO_IMPORT) {
             readState(services, request, view.getLatestVersion(), status -> {
@@ -53,7 +83,7 @@ public final class WriteFence {
             });
         } else if (!view.getMetadata().coversVersion(view.getLatestVersion())) {
             services.metadataBarrier()
-                    .runWhenKnown(request, view.getLatestVersion(), () -> runIfAdmitted(services, request, onAdmitted));
+                    .runWhenKnown(request, view.getLatestVersion(), () -> runIfWritable(services, request, onAdmitted));
         } else {
             // This server's copy may precede a promotion, so only a confirmed version can refuse.
             confirmVersion(
@@ -63,7 +93,7 @@ public final class WriteFence {
                         if (view.getMetadata().imports().isReadOnly()) {
                             refuseWrite(request, view.getMetadata().imports());
                         } else {
-                            runIfAdmitted(services, request, onAdmitted);
+                            runIfWritable(services, request, onAdmitted);
                         }
                     }));
         }

@@ -77,7 +77,7 @@ public final class OperationCalls implements OperationService, RootCaller {
     @Override
     public void startLoad(
             String name, int partCount, LoadPart part, long timeoutMillis, Callback<OperationStatus> callback) {
-        imports.runIfAdmitted(
+        imports.runIfWritable(
                 timeoutMillis, callback, remainingMillis -> joinLoad(name, partCount, part, remainingMillis, callback));
     }
 
@@ -122,6 +122,12 @@ public final class OperationCalls implements OperationService, RootCaller {
 
     @Override
     public void finishPart(
+            String publicId, PartEnd end, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
+        imports.runIfAdmitted(
+                timeoutMillis, callback, remainingMillis -> logPartEnd(publicId, end, remainingMillis, callback));
+    }
+
+    private void logPartEnd(
             String publicId, PartEnd end, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
         changeOperation(
                 publicId,

@@ -30,6 +30,7 @@ final class ImportCoordinator {
     private final RootState state;
     private final Consumer<RootCommand> commandQueue;
     private final BooleanSupplier hasOtherWriter;
+    private final BooleanSupplier cancelRemovals;
     private final IncrementTimes incrementTimes;
 
     /** The first is being logged. */
@@ -37,14 +38,20 @@ final class ImportCoordinator {
 
     private long loggedStepCount = Long.MAX_VALUE;
     private boolean isEmpty;
+    private boolean awaitsCancellation;
 
-    /** @param hasOtherWriter whether a restore, a load or a removal is in progress once the queued commands are applied */
+    /**
+     * @param hasOtherWriter whether a restore, a load or a removal is in progress once the queued commands are applied
+     * @param cancelRemovals returns false if no removal is unfinished, and otherwise logs an entry towards that
+     */
     ImportCoordinator(
             ServerContext context,
             RootState state,
             VersionTimes times,
             Consumer<RootCommand> commandQueue,
-            BooleanSupplier hasOtherWriter) {
+            BooleanSupplier hasOtherWriter,
+            BooleanSupplier cancelRemovals) {
+        this.cancelRemovals = cancelRemovals;
         this.hasOtherWriter = hasOtherWriter;
         this.context = context;
         this.state = state;
@@ -86,6 +93,11 @@ final class ImportCoordinator {
     }
 
     void handleApplied() {
+        if (awaitsCancellation) {
+            awaitsCancellation = false;
+            startFirstStep();
+            return;
+        }
         if (state.getImportStepCount() < loggedStepCount) {
             return;
         }
@@ -113,6 +125,11 @@ final class ImportCoordinator {
                     imports.applyStep(step, state.getVersion(), isEmpty).isReadOnly();
             if (isReadOnly && !imports.isReadOnly() && hasOtherWriter.getAsBoolean()) {
                 finishFirstStep("this cluster has a restore, a bulk load or a removal in progress");
+                return;
+            }
+            // A removal of an unfinished increment would take the writes that follow this step.
+            if (!isReadOnly && imports.isReadOnly() && cancelRemovals.getAsBoolean()) {
+                awaitsCancellation = true;
                 return;
             }
             incrementTimes.discardWrongTimes();

@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.root.state.RootState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class RestoreCoordinator {
     private final ServerContext context;
     private final RootState state;
     private final Consumer<RootCommand> commandQueue;
+    private final BooleanSupplier hasWriteInFlight;
     /** The count of applied steps at which each caller is answered. */
     private final Map<Caller, Long> waiters = new LinkedHashMap<>();
 
@@ -42,7 +44,13 @@ final class RestoreCoordinator {
     /** The first version after the last restore, or 0. */
     private long lastEndVersion;
 
-    RestoreCoordinator(ServerContext context, RootState state, Consumer<RootCommand> commandQueue) {
+    /** @param hasWriteInFlight whether the root has accepted a write that its state does not show yet */
+    RestoreCoordinator(
+            ServerContext context,
+            RootState state,
+            Consumer<RootCommand> commandQueue,
+            BooleanSupplier hasWriteInFlight) {
+        this.hasWriteInFlight = hasWriteInFlight;
         this.context = context;
         this.state = state;
         this.commandQueue = commandQueue;
@@ -112,6 +120,10 @@ final class RestoreCoordinator {
         if (gap != null) {
             commandQueue.accept(new RootCommand.SkipVersions(gap));
         }
+        if (step instanceof RestoreStep.Begin && restore != null && restore.mayBeExact()) {
+            // A write that was admitted before the restore must ask the WriteFence again.
+            commandQueue.accept(new RootCommand.ChangeImport(ImportStep.Finish.FENCE));
+        }
     }
 
     private @Nullable RestoreState applyStep(RestoreStep step, boolean isGraphEmpty) {
@@ -122,20 +134,28 @@ final class RestoreCoordinator {
                 && begin.basedOnVersion() >= lastEndVersion) {
             restore = RestoreState.createEmpty(
                     context.platform().random().nextLong(1, MAX_ID), isGraphEmpty ? 0 : state.getVersion());
+            if (!state.getBlocks().isEmpty() || hasWriteInFlight.getAsBoolean()) {
+                restore = restore.withOtherWrites();
+            }
         }
         return restore == null ? null : restore.applyStep(step);
     }
 
-    /** The entries that were in flight when restore was queued precede its first gap, so their versions were served. */
+    /**
+     * The entries that were in flight when restore was queued precede its first gap, so their versions were served. The versions of an
+     * empty cluster stay readable only for its standbys, whose next increment follows one of them.
+     */
     private long findLastReadableVersion(RestoreState restore) {
-        long queuedVersion = restore.lastReadableVersion();
+        long queuedVersion = restore.lastReadableVersion() != 0
+                ? restore.lastReadableVersion()
+                : state.getRemovals().retention().findNewestStandbyVersion();
         return queuedVersion == 0
                 ? 0
                 : state.getMetadata().gaps().stream()
                         .mapToLong(VersionGap::lastReadableVersion)
                         .filter(version -> version >= queuedVersion)
                         .findFirst()
-                        .orElse(queuedVersion);
+                        .orElse(restore.lastReadableVersion());
     }
 
     /** The gap at the end of a restore contains an earlier gap, which is the one at its beginning. */

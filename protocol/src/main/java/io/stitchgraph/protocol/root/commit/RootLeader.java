@@ -29,6 +29,7 @@ import io.stitchgraph.protocol.root.state.RootState;
 import io.stitchgraph.protocol.root.state.ShardBacklog;
 import io.stitchgraph.replication.Replica;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The root's leader for one term. It passes the reports that continue each shard's cut to the {@link RootAppender}. After
@@ -70,7 +71,7 @@ public final class RootLeader {
         appender = new RootAppender(context, replica, times);
         versions = new VersionPublisher(context, state, publisher, term);
         placements = new PlacementChanger(context, state, appender);
-        restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
+        restores = new RestoreCoordinator(context, state, appender::enqueueCommand, this::hasWriteInFlight);
         stages = new StageCoordinator(context, state, appender::enqueueCommand, versions::requestShipping);
         operations = new OperationLeader(
                 context,
@@ -79,7 +80,12 @@ public final class RootLeader {
                 state::getSettings,
                 change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
         imports = new ImportCoordinator(
-                context, state, times, appender::enqueueCommand, () -> restores.hasRestore() || operations.hasWriter());
+                context,
+                state,
+                times,
+                appender::enqueueCommand,
+                () -> restores.hasRestore() || operations.hasWriter(),
+                () -> operations.cancelRemovals("a promotion or another import has ended its increment"));
         expiries = new ExpiryScheduler(state, times, this::enqueueCommand, operations);
         retentionScheduler = new RetentionScheduler(state, times, operations);
         retentions = new RetentionCoordinator(context, state, stages, operations);
@@ -264,6 +270,13 @@ public final class RootLeader {
         if (operations.handleApplied(changes.operationChangeCount())) {
             maintenance.runSoon();
         }
+    }
+
+    private boolean hasWriteInFlight() {
+        return operations.hasAcceptedWrite()
+                || IntStream.range(0, queuedCutIndexes.length)
+                        .anyMatch(shardId -> queuedCutIndexes[shardId]
+                                != state.getBacklog(shardId).getCutIndex());
     }
 
     private void runMaintenance() {

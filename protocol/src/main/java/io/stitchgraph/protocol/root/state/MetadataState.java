@@ -198,7 +198,8 @@ final class MetadataState {
                 restoreStepCount++;
             }
             case RootCommand.ChangeImport(ImportStep step) ->
-                importStepCount += step instanceof ImportStep.RecordRestore ? 0 : 1;
+                importStepCount +=
+                        step instanceof ImportStep.RecordRestore || step.equals(ImportStep.Finish.FENCE) ? 0 : 1;
             case RootCommand.SkipVersions(VersionGap gap) -> applyGap(gap);
             case RootCommand.RaiseClusterVersion raise -> {
                 ClusterVersionRange.requireSupport(raise.clusterVersion());
