@@ -76,9 +76,14 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 32;
     }
 
-    /** Returns the bound on the nodes that a gateway's searches have visited. */
+    /** Returns the bound on the nodes and pages of the searches on the protocol loop, which has all searches for paths. */
     public long getSearchBytes() {
         return heapBytes / 4;
+    }
+
+    /** Returns the same bound for all gateways of checks together. */
+    public long getCheckSearchBytes() {
+        return heapBytes / 8;
     }
 
     /** Returns the bound on the filter of banned keys of each of gatewayCount gateways. Each has all keys. */

@@ -100,6 +100,9 @@ public sealed interface GroupRequest extends Message
     /** A bounded part of a listing or an export. The response is a {@link Result}. */
     record Scan(Kind kind, long label, long version, byte[] position, int limit) implements GroupRequest {
         public static final int MAX_LIMIT = 2048;
+
+        /** A gateway sends an attempt this often, to each replica in turn. A replica gives up a scan whose attempts stop. */
+        public static final long RETRY_NANOS = 100_000_000;
         /** The default page size. */
         public static final int MAX_SMALL_LIMIT = 1000;
 

@@ -23,6 +23,11 @@ public record NeighborhoodRequest(long version, ReadPriority priority, boolean i
                 Bytes.decode(reader));
     }
 
+    /** Like {@link GroupRequest.Scan#RETRY_NANOS}. A read of low priority queues in a busy cluster, and hedges would lengthen the queues. */
+    public long getRetryNanos() {
+        return (priority == ReadPriority.LOW ? 3 : 1) * GroupRequest.Scan.RETRY_NANOS;
+    }
+
     @Override
     public void encode(ByteWriter writer) {
         requests.encode(writer.writeVarint(version)

@@ -138,7 +138,8 @@ public final class ShardReplica implements StateMachine {
         });
         barrier = new EdgeReadBarrier(context, shardId, log, rootLink, this::logAssignments);
         banBarrier = new BanRecordBarrier(log, barrier, this::logAssignments);
-        scanner = new ShardScanner(context, reader, follower, log, barrier, banBarrier, this::findSalvageSnapshot);
+        scanner = new ShardScanner(
+                context, shardId, reader, follower, log, barrier, banBarrier, this::findSalvageSnapshot);
         rankingScanner = new RankingScanner(context, reader, follower);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         loadRetry = new LabelLoadRetry(context, shardId, follower, restartReplica);

@@ -111,7 +111,9 @@ record EdgeHistory(VersionMarks marks, RemovalIndex removals, Retention retentio
         if (entry.version < removals.getLastVersion()) {
             start = countVersionsBefore(entry, 0, removals.findLastListing(entry, readVersion));
             List<RemovalIndex.VersionRule> rules = removals.listVersionRules();
-            for (int index = 0; index < rules.size() && rules.get(index).version() <= readVersion; index++) {
+            for (int index = removals.countVersionRules(entry.version);
+                    index < rules.size() && rules.get(index).version() <= readVersion && start <= entry.laterCount;
+                    index++) {
                 int end = countVersionsBefore(entry, start, rules.get(index).version());
                 if (start < end && isMatch(rules.get(index), entry, start, end)) {
                     start = end;

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,15 +30,18 @@ final class EdgeQuery {
 
     Slice<VersionedEdge> scanEdges() {
         MergeIterator iterator = source.openForwardEntries(start, SCAN_BUFFER_BYTES);
-        return new Slice<>(edges, collectEdges(iterator, Integer.MAX_VALUE, entry -> !entry.isReverse()));
+        return new Slice<>(
+                edges,
+                collectVersions(
+                        iterator, entry -> entry.isReverse() ? EdgeHistory.ABSENT : source.findFirstVersion(entry)));
     }
 
     /** An entry of the newer blocks may be a repeat, so the older blocks that can have it are searched. */
     Slice<VersionedEdge> scanNewEdges(long afterVersion) {
         MergeIterator iterator = source.openForwardEntries(start, afterVersion + 1, SCAN_BUFFER_BYTES);
-        var olderBlocks = new SourceSeeker(
-                new EdgeSource(source.chunks(), source.files(), source.history(), afterVersion, source.partitioner()));
-        return new Slice<>(edges, collectVersions(iterator, Integer.MAX_VALUE, entry -> {
+        var olderBlocks = new SourceSeeker(source.withVersion(afterVersion));
+
+        return new Slice<>(edges, collectVersions(iterator, entry -> {
             if (entry.isReverse()
                     || entry.getVersion(entry.laterCount) <= afterVersion
                     || entry.version > source.version()) {
@@ -58,7 +60,6 @@ final class EdgeQuery {
                 edges,
                 collectVersions(
                         iterator,
-                        Integer.MAX_VALUE,
                         entry -> entry.isReverse()
                                         || source.findFirstVersion(entry) != EdgeHistory.ABSENT
                                         || source.history().removals().findLastNodeListing(entry, source.version())
@@ -81,40 +82,41 @@ final class EdgeQuery {
                 keysByHash.tailMap(startHash).entrySet()) {
             int sourceHash = group.getKey();
             EdgeView bound = sourceHash == startHash ? start : EdgeView.createLowerBound(sourceHash);
-            byte[] nextPosition = collectEdges(
-                    seeker.openEntries(bound, group.getValue()),
-                    sourceHash,
-                    entry -> (includesIncoming || !entry.isReverse()) && hasAnySource(entry, group.getValue()));
-            if (nextPosition != null) {
-                return new Slice<>(edges, nextPosition);
+            NodeCursor entries = seeker.openNode(bound, group.getValue());
+            for (EdgeView entry = entries.readNextEntry(); entry != null; entry = entries.readNextEntry()) {
+                boolean isSelected = (includesIncoming || !entry.isReverse()) && hasAnySource(entry, group.getValue());
+                if (!addEdge(entry, isSelected ? entries.getFirstVersion() : EdgeHistory.ABSENT)) {
+                    entries.saveProgress();
+                    return new Slice<>(edges, Positions.encodePosition(entry));
+                }
             }
         }
+
         return new Slice<>(edges, null);
     }
 
-    /** Collects edges up to maxSourceHash. Returns the next position if the slice ends before that, and else null. */
-    private byte @Nullable [] collectEdges(MergeIterator iterator, int maxSourceHash, Predicate<EdgeView> isSelected) {
-        return collectVersions(
-                iterator,
-                maxSourceHash,
-                entry -> isSelected.test(entry) ? source.findFirstVersion(entry) : EdgeHistory.ABSENT);
-    }
-
-    /** Like {@link #collectEdges}. selectVersion returns the version to list an entry with, or {@link EdgeHistory#ABSENT}. */
-    private byte @Nullable [] collectVersions(
-            MergeIterator iterator, int maxSourceHash, ToLongFunction<EdgeView> selectVersion) {
-        for (EdgeView entry = iterator.readNextEdge();
-                entry != null && EdgeView.getSourceHash(entry.sortKey) <= maxSourceHash;
-                entry = iterator.readNextEdge()) {
-            long firstVersion = selectVersion.applyAsLong(entry);
-            if (remainingCost-- == 0 || (firstVersion != EdgeHistory.ABSENT && edges.size() == limit)) {
+    /**
+     * Returns the next position, or null at the end. selectVersion returns the version to list an entry with, or {@link
+     * EdgeHistory#ABSENT}.
+     */
+    private byte @Nullable [] collectVersions(MergeIterator iterator, ToLongFunction<EdgeView> selectVersion) {
+        for (EdgeView entry = iterator.readNextEdge(); entry != null; entry = iterator.readNextEdge()) {
+            if (!addEdge(entry, selectVersion.applyAsLong(entry))) {
                 return Positions.encodePosition(entry);
-            }
-            if (firstVersion != EdgeHistory.ABSENT) {
-                edges.add(new VersionedEdge(entry.copyEdge(), firstVersion));
             }
         }
         return null;
+    }
+
+    /** Lists entry unless firstVersion is {@link EdgeHistory#ABSENT}. Returns false if the slice ends before entry. */
+    private boolean addEdge(EdgeView entry, long firstVersion) {
+        if (remainingCost-- == 0 || (firstVersion != EdgeHistory.ABSENT && edges.size() == limit)) {
+            return false;
+        }
+        if (firstVersion != EdgeHistory.ABSENT) {
+            edges.add(new VersionedEdge(entry.copyEdge(), firstVersion));
+        }
+        return true;
     }
 
     private static boolean hasAnySource(EdgeView entry, List<byte[]> keys) {

@@ -9,9 +9,14 @@ import java.util.List;
  * that moment, or pin.
  */
 record EdgeSource(
-        List<Chunk.View> chunks, List<FileRun> files, EdgeHistory history, long version, Partitioner partitioner) {
+        List<Chunk.View> chunks,
+        List<FileRun> files,
+        EdgeHistory history,
+        HiddenRanges hiddenRanges,
+        long version,
+        Partitioner partitioner) {
     EdgeSource withVersion(long newVersion) {
-        return new EdgeSource(chunks, files, history, newVersion, partitioner);
+        return new EdgeSource(chunks, files, history, hiddenRanges, newVersion, partitioner);
     }
 
     /** Sorts the chunks that are not sorted yet. */

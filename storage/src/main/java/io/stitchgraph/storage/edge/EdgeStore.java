@@ -11,7 +11,6 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.platform.Platform;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -25,6 +24,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -45,14 +45,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All methods and callbacks run on the event loop, and their cost there does not depend on the number of edges. A
  * callback never runs within the call that received it. Every byte from a file is verified before it is served or
- * merged. After damage has been found, reads fail and merges stop until the next restore.
+ * merged. A {@link ReadCallback} can end a read early. After damage has been found, reads fail and merges stop until the next restore.
  */
 public final class EdgeStore implements AutoCloseable {
     public static final int MAX_SOURCE_COUNT = 1024;
 
     private final StoreContext context;
     private final Consumer<String> onCorruption;
-    private final Map<ReadPriority, List<NeighborhoodQuery>> unsubmittedQueries = new EnumMap<>(ReadPriority.class);
+    private final Map<ReadPriority, NeighborhoodQueue> queues = new EnumMap<>(ReadPriority.class);
     private TaskScope scope;
     private StoreContent content;
     private BooleanSupplier isCheckpointInTransfer = () -> false;
@@ -368,11 +368,7 @@ public final class EdgeStore implements AutoCloseable {
             ReadPriority priority,
             int maxResultBytes,
             Consumer<@Nullable ByteWriter> callback) {
-        var query = new NeighborhoodQuery(requests, version, maxResultBytes, callback);
-        if (unsubmittedQueries.isEmpty()) {
-            context.loop.runAfterBatch(this::submitQueries);
-        }
-        unsubmittedQueries.computeIfAbsent(priority, _ -> new ArrayList<>()).add(query);
+        openQueue(priority).addQuery(new NeighborhoodQuery(requests, version, maxResultBytes, callback));
     }
 
     /** Returns the result of {@link #readNeighborhoods} if the cache has all of it, and otherwise null. */
@@ -603,52 +599,51 @@ public final class EdgeStore implements AutoCloseable {
             throw new IllegalArgumentException("limit=" + limit + " must be at least 1");
         }
         EdgeView start = Positions.decodePosition(position);
-        submitRead(
+        this.<@Nullable Slice<VersionedEdge>>submitRead(
                 context.readWorker,
                 createSource,
-                source -> read.apply(new EdgeQuery(source, start, limit, context.limits.maxReadCost())),
+                source -> ReadCallback.isAbandoned(callback)
+                        ? null
+                        : read.apply(new EdgeQuery(source, start, limit, context.limits.maxReadCost())),
                 callback,
                 () -> callback.accept(null));
     }
 
-    /** The queries of one loop iteration and priority share a task, because handoffs and separate frames cost more than a few reads. */
-    private void submitQueries() {
-        unsubmittedQueries.forEach((priority, queries) -> submitSteps(
-                switch (priority) {
-                    case URGENT -> context.searchWorker;
-                    case NORMAL -> context.readWorker;
-                    case LOW -> context.largeSearchWorker;
-                },
-                queries));
-        unsubmittedQueries.clear();
+    /** A query that needs a second step is not small, so it leaves the worker of the small searches. */
+    private NeighborhoodQueue openQueue(ReadPriority priority) {
+        return queues.computeIfAbsent(priority, _ -> {
+            Executor worker = switch (priority) {
+                case URGENT -> context.searchWorker;
+                case NORMAL -> context.readWorker;
+                case LOW -> context.largeSearchWorker;
+            };
+            return new NeighborhoodQueue(
+                    context,
+                    (queries, onRead) -> submitSteps(worker, queries, onRead),
+                    query -> openQueue(priority == ReadPriority.URGENT ? ReadPriority.NORMAL : priority)
+                            .addQuery(query));
+        });
     }
 
-    private void submitSteps(Executor worker, List<NeighborhoodQuery> queries) {
+    private void submitSteps(Executor worker, List<NeighborhoodQuery> queries, IntConsumer onRead) {
         NeighborhoodTable cache = isReadable() ? content.getNeighborhoodCache().openTable() : null;
         submitRead(
                 worker,
                 () -> createKeySource(0),
-                source -> {
-                    NeighborhoodQuery.readSteps(queries, source, cache, context.limits.maxReadCost());
-                    return queries;
-                },
-                _ -> {
-                    for (NeighborhoodQuery query : queries) {
-                        if (!query.finishIfComplete()) {
-                            submitSteps(worker, List.of(query));
-                        }
-                    }
-                },
-                () -> queries.forEach(NeighborhoodQuery::fail));
+                source -> NeighborhoodQuery.readSteps(queries, source, cache, context.limits.maxReadCost()),
+                onRead::accept,
+                () -> onRead.accept(-1));
     }
 
     private void submitHubStep(HubQuery query, long version, Consumer<@Nullable List<Hub>> callback) {
         this.<@Nullable List<Hub>>submitRead(
                 context.mergeWorker,
                 () -> content.createSource(version),
-                source -> query.readStep(source, context.limits.maxReadCost()),
+                source -> ReadCallback.isAbandoned(callback)
+                        ? null
+                        : query.readStep(source, context.limits.maxReadCost()),
                 result -> {
-                    if (result == null) {
+                    if (result == null && !ReadCallback.isAbandoned(callback)) {
                         submitHubStep(query, version, callback);
                     } else {
                         callback.accept(result);

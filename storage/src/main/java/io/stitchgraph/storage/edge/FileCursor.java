@@ -102,13 +102,27 @@ final class FileCursor extends RunCursor {
                     return false;
                 }
                 if (index.getMinVersion(nextBlockIndex) <= maxStoredVersion
-                        && index.getMaxVersion(nextBlockIndex) >= minStoredVersion) {
+                        && index.getMaxVersion(nextBlockIndex) >= minStoredVersion
+                        && !isSkipped(index, nextBlockIndex)) {
                     loadBlock(file, nextBlockIndex++);
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private boolean isSkipped(RunIndex index, int blockIndex) {
+        if (skipFilter == null) {
+            return false;
+        }
+        long maxVersion = index.getMaxVersion(blockIndex);
+        long resumeKey = skipFilter.findResumeKey(
+                index.getFirstKey(blockIndex),
+                index.getMinVersion(blockIndex) + run.versionOffset,
+                maxVersion == SkipFilter.UNKNOWN_VERSION ? maxVersion : maxVersion + run.versionOffset);
+        return resumeKey
+                > (blockIndex + 1 < index.getBlockCount() ? index.getFirstKey(blockIndex + 1) : index.lastKey());
     }
 
     private void loadBlock(RunFile file, int blockIndex) {

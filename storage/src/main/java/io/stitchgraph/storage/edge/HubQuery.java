@@ -59,12 +59,11 @@ final class HubQuery {
             return null;
         }
         remainingCost = maxCost;
-        List<Run> runs = source.listRuns();
+        var seeker = new SourceSeeker(source);
         while (!candidates.isEmpty()
                 && (hubs.size() < limit
                         || candidates.getLast().entryCount() > hubs.getLast().addedEdgeCount())) {
-            if (remainingCost <= 0
-                    || !countEntries(source, runs, candidates.getLast().sourceHash())) {
+            if (remainingCost <= 0 || !countEntries(seeker, candidates.getLast().sourceHash())) {
                 return null;
             }
             remainingCost -= SEEK_COST;
@@ -81,24 +80,17 @@ final class HubQuery {
     }
 
     /** Returns false if the step has ended first. */
-    private boolean countEntries(EdgeSource source, List<Run> runs, int sourceHash) {
+    private boolean countEntries(SourceSeeker seeker, int sourceHash) {
         EdgeView start = position == null ? EdgeView.createLowerBound(sourceHash) : position;
-        List<RunCursor> cursors = new ArrayList<>();
-        for (Run run : runs) {
-            RunCursor cursor = run.openCursor(0, source.version());
-            if (run.mayContainSource(sourceHash) && cursor.seekEdge(start, EdgeView.getMaxSortKey(sourceHash))) {
-                cursors.add(cursor);
-            }
-        }
-        var entries = new MergeIterator(cursors);
-        for (EdgeView entry = entries.readNextEdge();
-                entry != null && EdgeView.getSourceHash(entry.sortKey) == sourceHash;
-                entry = entries.readNextEdge()) {
+        NodeCursor entries = seeker.openNode(start, List.of());
+        for (EdgeView entry = entries.readNextEntry(); entry != null; entry = entries.readNextEntry()) {
             if (remainingCost-- == 0) {
-                position = Positions.decodePosition(Positions.encodePosition(entry));
+                entries.saveProgress();
+                position = Positions.copyPosition(entry);
                 return false;
             }
-            long firstVersion = source.findFirstVersion(entry);
+            long firstVersion = entries.getFirstVersion();
+
             if (firstVersion != EdgeHistory.ABSENT) {
                 Tally tally = findTally(entry);
                 tally.degree++;

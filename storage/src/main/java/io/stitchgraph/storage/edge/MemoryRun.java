@@ -55,6 +55,13 @@ record MemoryRun(
             }
             parseEntry(reader);
             shiftVersions(versionOffset);
+            long resumeKey = skipFilter == null
+                    ? sortKey
+                    : skipFilter.findResumeKey(sortKey, versionOffset, maxVersion + versionOffset);
+            if (resumeKey > sortKey) {
+                // This entry is still returned, so that the caller can bound its work.
+                reader = openReader(countLowerKeys(sortKeys, edgeCount, resumeKey));
+            }
             return true;
         }
 

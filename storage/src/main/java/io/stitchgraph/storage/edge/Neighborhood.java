@@ -4,6 +4,7 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import java.util.Arrays;
 
 /**
  * A page of the edges of one node in both directions, in an order that depends only on the edges.
@@ -42,6 +43,15 @@ public record Neighborhood(long degree, ByteReader entries, byte[] nextPosition)
     /** Returns the page of a node with more than maxDegree edges. */
     public static Neighborhood createForHub(long maxDegree) {
         return new Neighborhood(maxDegree + 1, new ByteReader(EdgeView.EMPTY), EdgeView.EMPTY);
+    }
+
+    /** Returns this page with an array of its own. */
+    public Neighborhood copy() {
+        int offset = entries.getPosition();
+        return new Neighborhood(
+                degree,
+                new ByteReader(Arrays.copyOfRange(entries.getArray(), offset, offset + entries.getRemaining())),
+                nextPosition);
     }
 
     void encode(ByteWriter writer) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Each step is a worker task with the runs of its own moment, so a long count pins no files and lets other reads pass.
  */
 final class NeighborhoodQuery {
+    /** A task starts no further query at this size. */
+    private static final int TASK_RESULT_BYTES = 512 << 10;
+
     private final ByteReader requests;
     private final int maxResultBytes;
     private final ByteWriter results;
@@ -24,6 +27,7 @@ final class NeighborhoodQuery {
     private final Consumer<@Nullable ByteWriter> callback;
     private int remainingCost;
     private boolean isComplete;
+    private boolean isAbandoned;
 
     // The request in progress.
     private final ByteWriter page = new ByteWriter(256);
@@ -46,15 +50,29 @@ final class NeighborhoodQuery {
         results = new ByteWriter(4 * requests.getRemaining());
     }
 
-    /** Runs a step of each query on the runs of source, whose version is ignored. Queries of one version share their cursors. */
-    static void readSteps(
+    /**
+     * Runs a step of each of the first queries on the runs of source, whose version is ignored, and returns their number.
+     * Queries of one version share their cursors.
+     */
+    static int readSteps(
             List<NeighborhoodQuery> queries, EdgeSource source, @Nullable NeighborhoodTable cache, int maxCost) {
+
         Long2ObjectMap<SourceSeeker> seekersByVersion = new Long2ObjectArrayMap<>();
         LongFunction<SourceSeeker> openSeeker = version ->
                 seekersByVersion.computeIfAbsent(version, _ -> new SourceSeeker(source.withVersion(version)));
-        for (NeighborhoodQuery query : queries) {
-            query.isComplete = query.readStep(source.withVersion(query.version), openSeeker, cache, maxCost);
+        int count = 0;
+        for (long cost = 0, resultBytes = 0;
+                count < queries.size() && cost < maxCost && resultBytes < TASK_RESULT_BYTES;
+                count++) {
+            NeighborhoodQuery query = queries.get(count);
+            query.isAbandoned = ReadCallback.isAbandoned(query.callback);
+            if (!query.isAbandoned) {
+                query.isComplete = query.readStep(source.withVersion(query.version), openSeeker, cache, maxCost);
+                cost += maxCost - query.remainingCost;
+                resultBytes += query.results.getLength();
+            }
         }
+        return count;
     }
 
     /** Answers requests from cache until one needs the runs. Returns true if the query is then complete. */
@@ -77,12 +95,12 @@ final class NeighborhoodQuery {
         return results;
     }
 
-    /** Runs the callback if the last step has completed this query, and returns whether it has. */
+    /** Runs the callback if the last step has completed this query or found it abandoned, and returns whether it has. */
     boolean finishIfComplete() {
-        if (isComplete) {
-            callback.accept(results);
+        if (isComplete || isAbandoned) {
+            callback.accept(isComplete ? results : null);
         }
-        return isComplete;
+        return isComplete || isAbandoned;
     }
 
     void fail() {
@@ -95,7 +113,7 @@ final class NeighborhoodQuery {
         remainingCost = maxCost;
         while (!readCachedNodes(cache, source.partitioner())) {
             EdgeView start = requireNonNull(position);
-            if (!readNode(source, openSeeker.apply(version), start)) {
+            if (!readNode(openSeeker.apply(version), start)) {
                 return false;
             }
             if (cache != null && version >= source.history().removals().getLastVersion()) {
@@ -139,19 +157,19 @@ final class NeighborhoodQuery {
     }
 
     /** Returns false if the step has ended first. */
-    private boolean readNode(EdgeSource source, SourceSeeker seeker, EdgeView start) {
-        MergeIterator entries = seeker.openEntries(start, List.of(key));
+    private boolean readNode(SourceSeeker seeker, EdgeView start) {
+        NodeCursor entries = seeker.openNode(start, List.of(key));
         while (degree <= maxDegree) {
-            EdgeView entry = entries.readNextEdge();
-            if (entry == null || EdgeView.getSourceHash(entry.sortKey) != sourceHash) {
+            EdgeView entry = entries.readNextEntry();
+            if (entry == null) {
                 break;
             }
             if (remainingCost-- == 0) {
-                position = Positions.decodePosition(Positions.encodePosition(entry));
+                entries.saveProgress();
+                position = Positions.copyPosition(entry);
                 return false;
             }
-            long firstVersion =
-                    entry.hasSource(key, 0, key.length) ? source.findFirstVersion(entry) : EdgeHistory.ABSENT;
+            long firstVersion = entry.hasSource(key, 0, key.length) ? entries.getFirstVersion() : EdgeHistory.ABSENT;
             if (firstVersion == EdgeHistory.ABSENT) {
                 continue;
             }

@@ -18,6 +18,11 @@ final class Positions {
         return writer.toByteArray();
     }
 
+    /** Returns a bound at entry that stays valid when entry's cursor moves. */
+    static EdgeView copyPosition(EdgeView entry) {
+        return decodePosition(encodePosition(entry));
+    }
+
     /** An empty position precedes all edges. A malformed one throws {@link CorruptDataException}. */
     static EdgeView decodePosition(byte[] position) {
         EdgeView bound = EdgeView.createLowerBound(Integer.MIN_VALUE);

@@ -109,6 +109,20 @@ final class RemovalIndex {
         return versionRules;
     }
 
+    /** Returns how many of {@link #listVersionRules} have a version up to maxVersion. */
+    int countVersionRules(long maxVersion) {
+        int low = 0;
+        for (int high = versionRules.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (versionRules.get(middle).version() <= maxVersion) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
     /** Returns whether a removal in (afterVersion, version] has a rule that lists neither edges nor nodes. */
     boolean hasVersionRule(long afterVersion, long version) {
         return versionRules.stream().anyMatch(rule -> rule.version() > afterVersion && rule.version() <= version);

@@ -1,10 +1,16 @@
 package io.stitchgraph.storage.edge;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Iterates over one run. It views an edge while the last call returned true, and starts before the first edge. Both
  * methods throw {@link io.stitchgraph.platform.CorruptDataException} before they would expose damaged bytes.
  */
 abstract class RunCursor extends EdgeView {
+    /** The cursor may omit the entries that this skips. */
+    @Nullable
+    SkipFilter skipFilter;
+
     abstract boolean advanceEdge();
 
     /**

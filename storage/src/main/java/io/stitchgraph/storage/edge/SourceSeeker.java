@@ -21,15 +21,21 @@ final class SourceSeeker {
         isCandidate = new boolean[runs.size()];
     }
 
-    /** Returns the entries from bound on, of which only those of keys are complete. keys all have bound's source hash. */
-    MergeIterator openEntries(EdgeView bound, List<byte[]> keys) {
-        int sourceHash = EdgeView.getSourceHash(bound.sortKey);
+    /** Returns the entries of bound's source hash from bound on, of which only those of keys are complete, or all without keys. */
+    NodeCursor openNode(EdgeView bound, List<byte[]> keys) {
         // Nothing from before a node's removal counts, so the blocks of a removed hub are not read.
-        long minVersion = Long.MAX_VALUE;
+        long minVersion = keys.isEmpty() ? 0 : Long.MAX_VALUE;
         for (byte[] key : keys) {
             minVersion = Math.min(
                     minVersion, source.history().removals().findLastListing(key, 0, key.length, source.version()));
         }
+        return new NodeCursor(source, this, bound, minVersion);
+    }
+
+    /** Returns the entries from bound on. Those of other source hashes, below minVersion or skipped by filter may be missing. */
+    MergeIterator openEntries(EdgeView bound, long minVersion, @Nullable SkipFilter filter) {
+        int sourceHash = EdgeView.getSourceHash(bound.sortKey);
+
         // No branch here depends on a filter, so their cache misses overlap.
         for (int index = 0; index < cursors.length; index++) {
             isCandidate[index] = runs.get(index).mayContainSource(sourceHash);
@@ -39,6 +45,7 @@ final class SourceSeeker {
             if (isCandidate[index]) {
                 RunCursor cursor = openCursor(index);
                 cursor.setMinVersion(minVersion);
+                cursor.skipFilter = filter;
                 if (cursor.seekEdge(bound, EdgeView.getMaxSortKey(sourceHash))) {
                     matches.add(cursor);
                 }
@@ -87,6 +94,7 @@ final class SourceSeeker {
             cursor = runs.get(index).openCursor(0, source.version());
             cursors[index] = cursor;
         }
+        cursor.skipFilter = null;
         return cursor;
     }
 }

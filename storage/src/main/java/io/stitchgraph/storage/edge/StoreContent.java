@@ -41,6 +41,7 @@ final class StoreContent {
     private final RunSet mainSet;
     private final RepeatCache repeatCache;
     private final NeighborhoodCache neighborhoodCache;
+    private final HiddenRanges hiddenRanges;
     private final SortedMap<Long, RunSet> setsByStageId = new TreeMap<>();
     /** Stages that are readable, and join mainSet once they are flushed. */
     private final List<RunSet> committedSets = new ArrayList<>();
@@ -79,6 +80,7 @@ final class StoreContent {
         }
         repeatCache = new RepeatCache(context, scope);
         neighborhoodCache = new NeighborhoodCache(context);
+        hiddenRanges = new HiddenRanges(context.limits.blockBytes());
         mainSet = new RunSet(context, scope, this, /* isStage= */ false);
     }
 
@@ -155,6 +157,7 @@ final class StoreContent {
     private void dropRules(long version) {
         history = new EdgeHistory(
                 history.marks(), history.removals().withoutRulesThrough(version), new Retention(version, version));
+        hiddenRanges.clearRanges();
         // Only those rules showed that a cached entry is gone.
         repeatCache.dropTable();
         neighborhoodCache.dropTable();
@@ -333,15 +336,15 @@ final class StoreContent {
     }
 
     EdgeSource createSource(long version) {
-        return new EdgeSource(listReadableChunks(), readableRuns, history, version, context.partitioner);
+        return new EdgeSource(listReadableChunks(), readableRuns, history, hiddenRanges, version, context.partitioner);
     }
 
     /** No removal applies to the version 0 of staged edges. */
     EdgeSource createStageSource(long stageId) {
         RunSet stage = setsByStageId.get(stageId);
         return stage == null
-                ? new EdgeSource(List.of(), List.of(), history, 0, context.partitioner)
-                : new EdgeSource(stage.listChunks(), stage.listRuns(), history, 0, context.partitioner);
+                ? new EdgeSource(List.of(), List.of(), history, hiddenRanges, 0, context.partitioner)
+                : new EdgeSource(stage.listChunks(), stage.listRuns(), history, hiddenRanges, 0, context.partitioner);
     }
 
     EdgeSnapshot openSnapshot(EdgeSource source) {

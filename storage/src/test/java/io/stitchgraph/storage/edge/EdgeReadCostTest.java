@@ -5,7 +5,11 @@ import static io.stitchgraph.storage.edge.StoreFixture.createBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.Hub;
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.edge.StoreFixture.TextEdge;
 import java.time.Duration;
@@ -17,7 +21,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** How much of the files a read needs, and how much memory makes that possible. */
 class EdgeReadCostTest {
@@ -61,6 +68,82 @@ class EdgeReadCostTest {
                 .isLessThanOrEqualTo(7);
         assertThat(countReads(() -> assertThat(readNode("hub", 4).edges()).hasSize(7)))
                 .isLessThanOrEqualTo(9);
+    }
+
+    static Stream<RemovalRule> listVersionRules() {
+        return Stream.of(new RemovalRule.Load(2), new RemovalRule.VersionRange(2, 2), new RemovalRule.Expiry(3));
+    }
+
+    /** The hub has over 400 blocks. One of its five edges also has a hidden version, which is its first. */
+    @ParameterizedTest
+    @MethodSource("listVersionRules")
+    void skipsBlocksOfHubThatOneRuleHides(RemovalRule rule) {
+        fixture.addBatch(createBatch(1, createStar("hub", 0, 4)));
+        fixture.stageEntries(7, createStar("hub", 4, HUB_DEGREE));
+        fixture.store.commitStage(7, 2);
+        addPeriodBatch(3, createStar("hub", 0, 5));
+        fixture.writeCheckpoint("checkpoint");
+        fixture.store.addRemoval(new Removal(4, List.of(rule)));
+        loadFilters();
+        List<Long> expectedVersions =
+                rule instanceof RemovalRule.VersionRange ? List.of(1L, 1L, 1L, 1L) : List.of(1L, 1L, 1L, 1L, 2L);
+
+        assertThat(countReads(() -> assertThat(readNode("hub", 4).edges())
+                        .map(StoreFixture.Row::version)
+                        .containsExactlyInAnyOrderElementsOf(expectedVersions)))
+                .isLessThan(30);
+        assertThat(countReads(
+                        () -> assertThat(fixture.listNeighbors("hub", 4, 100)).hasSameSizeAs(expectedVersions)))
+                .isLessThan(30);
+        assertThat(countReads(
+                        () -> fixture.<List<Hub>>awaitResult(callback -> fixture.store.findHubs(4, 0, 1, callback))))
+                .isLessThan(100);
+        assertThat(fixture.countEdges("hub", 3)).isEqualTo(HUB_DEGREE + 4);
+    }
+
+    /** The hidden entries also have a version after the range, so the rule alone excludes no block. */
+    @Test
+    void examinesOtherHiddenEntriesOfHubOnlyOnce() {
+        fixture.addBatch(createBatch(1, createStar("hub", 0, 5)));
+        fixture.addBatch(createBatch(2, createStar("hub", 5, HUB_DEGREE)));
+        addPeriodBatch(3, createStar("hub", 5, HUB_DEGREE));
+        fixture.writeCheckpoint("first");
+        fixture.store.addRemoval(new Removal(4, List.of(new RemovalRule.VersionRange(2, 2))));
+        loadFilters();
+        assertThat(countReads(() -> fixture.listNeighbors("hub", 4, 100))).isGreaterThan(400);
+        fixture.listNeighbors("hub", 4, 100);
+
+        fixture.store.addRemoval(new Removal(5, List.of(new RemovalRule.Nodes(List.of("leaf:0".getBytes(UTF_8))))));
+        addPeriodBatch(6, createStar("hub", 100, 2));
+        fixture.writeCheckpoint("second");
+
+        assertThat(countReads(() -> assertThat(readNode("hub", 6).edges()).hasSize(6)))
+                .isLessThan(40);
+        assertThat(fixture.countEdges("hub", 3)).isEqualTo(HUB_DEGREE + 5);
+    }
+
+    @Test
+    void readsNothingForAbandonedCalls() {
+        fixture.addBatch(createBatch(1, createStar("hub", 0, HUB_DEGREE)));
+        fixture.writeCheckpoint("checkpoint");
+        loadFilters();
+        byte[] key = "hub".getBytes(UTF_8);
+        var request = new ByteWriter();
+        Neighborhood.writeRequest(key, HUB_DEGREE, 0, StoreFixture.START, request);
+
+        assertThat(countReads(() -> {
+                    assertThat(fixture.<ByteWriter>awaitResult(callback -> fixture.store.readNeighborhoods(
+                                    new ByteReader(request.toByteArray()),
+                                    1,
+                                    ReadPriority.URGENT,
+                                    1000,
+                                    new ReadCallback<>(() -> true, callback))))
+                            .isNull();
+                    assertThat(fixture.<Slice<VersionedEdge>>awaitResult(callback -> fixture.store.readNeighbors(
+                                    key, 1, StoreFixture.START, 1000, new ReadCallback<>(() -> true, callback))))
+                            .isNull();
+                }))
+                .isZero();
     }
 
     @Test
@@ -274,6 +357,13 @@ class EdgeReadCostTest {
         loadFilters();
         fixture.store.close();
         assertThat(fixture.cacheBudget.getUsedBytes()).isZero();
+    }
+
+    private void addPeriodBatch(long version, List<TextEdge> edges) {
+        var writer = new EdgeBatch.Writer();
+        writer.markPeriod(version);
+        StoreFixture.routeEdges(version, edges, writer);
+        fixture.addBatch(writer.toByteArray());
     }
 
     /** Half of the edges end at center. */

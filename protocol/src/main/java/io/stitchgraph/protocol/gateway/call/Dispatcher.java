@@ -54,6 +54,9 @@ public final class Dispatcher implements GroupCaller {
         int payloadAttemptCount;
         /** True once an attempt has gone to another server than the first. */
         boolean wasDisrupted;
+        /** The replica that has last reported progress. */
+        int workingId = Replica.NO_LEADER;
+
         /** The attempts since the last timer, which follow refusals without a pause. */
         int immediateAttemptCount;
 
@@ -142,6 +145,7 @@ public final class Dispatcher implements GroupCaller {
             }
             case IN_PROGRESS -> {
                 pending.progressNanos = context.getNanoTime();
+                pending.workingId = senderId;
                 if (pending.isForLeader) {
                     context.view().setLeader(groupId, senderId);
                 }
@@ -221,13 +225,21 @@ public final class Dispatcher implements GroupCaller {
     private void handleOverload(Pending pending, int senderId) {
         int groupId = pending.request.groupId();
         GroupRequest request = pending.request.groupRequest();
-        if (!(request instanceof GroupRequest.Scan || request instanceof NeighborhoodRequest)
-                || pending.attemptCount >= context.view().getHosts(groupId).size()
-                || pending.call.isAbandoned()) {
+        boolean isScan = request instanceof GroupRequest.Scan || request instanceof NeighborhoodRequest;
+        if (isScan && isWorkedOnElsewhere(pending, senderId)) {
+            return;
+        }
+        if (!isScan || pending.attemptCount >= context.view().getHosts(groupId).size() || pending.call.isAbandoned()) {
             failCall(pending, ErrorCode.RESOURCE_EXHAUSTED, describeGroup(groupId) + " is overloaded");
         } else if (senderId == pending.targetId) {
             sendAttempt(pending, findNextHost(pending));
         }
+    }
+
+    private boolean isWorkedOnElsewhere(Pending pending, int senderId) {
+        return pending.workingId != Replica.NO_LEADER
+                && pending.workingId != senderId
+                && context.getNanoTime() - pending.progressNanos < UNAVAILABLE_NANOS / 2;
     }
 
     private void handleRefusal(Pending pending, int senderId, int nextId) {

@@ -16,9 +16,6 @@ public final class HedgePolicy {
     private static final long MAX_STAGING_NANOS = 1000 * MILLISECOND;
     private static final long MAX_RETRY_NANOS = 200 * MILLISECOND;
     private static final long MEMBER_SCAN_NANOS = 10 * MILLISECOND;
-    /** Such a read waits in a queue whenever the cluster is busy, and a hedge would then only lengthen the queues. */
-    private static final long LOW_PRIORITY_NANOS = 300 * MILLISECOND;
-
     private static final long MAX_REFUSAL_PAUSE_NANOS = 15 * MILLISECOND;
 
     private final LatencyEstimate lookupLatency = new LatencyEstimate(100 * MILLISECOND);
@@ -68,10 +65,11 @@ public final class HedgePolicy {
             // A page, or a level of a search, waits for the slowest of many calls.
             return Math.min(SLOW_OPERATION_NANOS, lookupLatency.getHedgeNanos() + MEMBER_SCAN_NANOS);
         }
-        if (groupRequest instanceof NeighborhoodRequest request && request.priority() == ReadPriority.LOW) {
-            return LOW_PRIORITY_NANOS;
-        }
-        return computeSlowNanos(groupRequest);
+        return switch (groupRequest) {
+            case NeighborhoodRequest request -> request.getRetryNanos();
+            case GroupRequest.Scan _ -> GroupRequest.Scan.RETRY_NANOS;
+            default -> computeSlowNanos(groupRequest);
+        };
     }
 
     /** Returns after how long an unanswered operation is slow. A stage record waits in a queue of such records. */

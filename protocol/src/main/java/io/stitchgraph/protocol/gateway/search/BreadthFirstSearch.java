@@ -148,6 +148,7 @@ final class BreadthFirstSearch {
                 return;
             }
         }
+        current.releasePages();
         if (reserveMemory()) {
             slice = null;
             onSliceEnd.run();
@@ -185,6 +186,7 @@ final class BreadthFirstSearch {
         traversal.scheduleSlice(BulkQueue.SLICE_COST, (_, priority, onEnd) -> {
             var nextPage = new NeighborhoodSlice(traversal, 1, Neighborhood.NO_MAX_DEGREE, priority, result -> {
                 onEnd.run();
+                result.releasePages();
                 if (expandPage(result.getNeighborhood(0))) {
                     expandSlice();
                 }

@@ -65,6 +65,16 @@ final class EdgeVersions {
     /** Returns null if the search must be fresh, because no shipped version is recent enough. */
     @Nullable
     Confirmation selectVersion(ReadMode mode) {
+        return selectVersion(mode, 0);
+    }
+
+    /** The search of a check would have to be repeated if a removal lay between its version and the write's. */
+    @Nullable
+    Confirmation selectVersionSinceRemoval(ReadMode mode) {
+        return selectVersion(mode, lastRemovalVersion);
+    }
+
+    private @Nullable Confirmation selectVersion(ReadMode mode, long minVersion) {
         if (!(mode instanceof ReadMode.Stale(long maxLagMillis))) {
             return null;
         }
@@ -76,7 +86,9 @@ final class EdgeVersions {
         updateConfirmations();
         for (Shipped candidate : shipped) {
             Confirmation confirmation = candidate.confirmation();
-            if (nowNanos - confirmation.sentNanos() < maxLagMillis * MILLISECOND * MAX_INITIAL_LAG_PERCENT / 100) {
+            if (confirmation.version() >= minVersion
+                    && nowNanos - confirmation.sentNanos()
+                            < maxLagMillis * MILLISECOND * MAX_INITIAL_LAG_PERCENT / 100) {
                 return confirmation;
             }
         }

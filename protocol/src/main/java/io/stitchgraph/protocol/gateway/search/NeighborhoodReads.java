@@ -69,7 +69,9 @@ final class NeighborhoodReads {
                 Neighborhood neighborhood = Neighborhood.decode(reader);
                 Listener listener = owners.get(answeredCount);
                 if (!listener.getRequest().isDone()) {
-                    listener.handleNeighborhood(indexes.getInt(answeredCount), neighborhood);
+                    // A copy, because a search that waits for another shard would keep the whole frame, beyond its
+                    // share of memory.
+                    listener.handleNeighborhood(indexes.getInt(answeredCount), neighborhood.copy());
                 }
             }
             if (answeredCount < owners.size() && !isAbandoned()) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class NeighborhoodSlice implements NeighborhoodReads.Listener {
     private static final byte[] FIRST_POSITION = {};
 
+    /** The objects of one page, besides its bytes. */
+    private static final int PAGE_OVERHEAD_BYTES = 160;
+
     private final Traversal traversal;
     private final ReadPriority priority;
     private final long maxDegree;
@@ -24,6 +27,7 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
     private final Neighborhood[] neighborhoods;
     private int startedCount;
     private int pendingCount;
+    private long heldBytes;
 
     /** onComplete runs once count reads have been started and answered, which can be within the last start. */
     NeighborhoodSlice(
@@ -73,6 +77,12 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
         Neighborhood.writeRequest(key, maxDegree, pageBytes, position, requests);
     }
 
+    /** Must be called once the pages are no longer needed, unless the search has ended. */
+    void releasePages() {
+        traversal.reserveMemory(-heldBytes);
+        heldBytes = 0;
+    }
+
     int getCount() {
         return keys.length;
     }
@@ -106,7 +116,11 @@ final class NeighborhoodSlice implements NeighborhoodReads.Listener {
 
     private void addNeighborhood(int index, Neighborhood neighborhood) {
         neighborhoods[index] = neighborhood;
-        if (--pendingCount == 0) {
+        int entryBytes = neighborhood.entries().getRemaining();
+        int byteCount = PAGE_OVERHEAD_BYTES + keys[index].length + entryBytes + neighborhood.nextPosition().length;
+        traversal.recordPage(byteCount);
+        heldBytes += byteCount;
+        if (traversal.reserveMemory(byteCount) && --pendingCount == 0) {
             onComplete.accept(this);
         }
     }

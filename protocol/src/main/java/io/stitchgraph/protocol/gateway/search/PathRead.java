@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request for a path. The labels of its ends come first, which drop each start whose component has no ban, or lacks the
@@ -30,7 +31,8 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
     private final PathQuery query;
     private final ReadMode mode;
     private final Callback<PathResult> callback;
-    private final SearchMemory.Share memory;
+    /** That of the last attempt. */
+    private @Nullable Traversal lastTraversal;
 
     PathRead(SearchServices services, PathQuery query, ReadMode mode, Callback<PathResult> callback) {
         super(callback);
@@ -38,7 +40,6 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
         this.query = query;
         this.mode = mode;
         this.callback = callback;
-        memory = services.memory().new Share();
     }
 
     @Override
@@ -66,7 +67,14 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
 
     @Override
     public void handleDone() {
-        memory.release();
+        releaseTraversal();
+    }
+
+    private void releaseTraversal() {
+        if (lastTraversal != null) {
+            lastTraversal.releaseResources();
+            lastTraversal = null;
+        }
     }
 
     private boolean isStandby() {
@@ -102,9 +110,10 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
 
     @Override
     public void readAt(Read<PathResult> read, long version) {
-        memory.release();
-        var traversal = new Traversal(
-                services, read, memory, query.limits(), version, /* ownEdges= */ null, /* isCheck= */ false);
+        releaseTraversal();
+        var traversal =
+                new Traversal(services, read, query.limits(), version, /* ownEdges= */ null, /* isCheck= */ false);
+        lastTraversal = traversal;
         Consumer<GraphPath> onPath = path -> read.finish(stamp -> new PathResult(path, stamp));
         byte[] target = query.target();
         if (target == null) {

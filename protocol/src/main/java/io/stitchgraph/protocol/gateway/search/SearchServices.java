@@ -14,4 +14,5 @@ record SearchServices(
         BanFilter banFilter,
         HubCache hubs,
         ReadWindow readWindow,
+        LongSearchQueue longSearches,
         SearchMemory memory) {}

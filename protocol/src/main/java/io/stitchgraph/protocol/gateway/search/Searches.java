@@ -32,8 +32,12 @@ public final class Searches {
     public Searches(Services gateway, IntFunction<@Nullable CachedNeighborhoods> localCachesByShard) {
         ServerContext context = gateway.context();
         var edgeVersions = new EdgeVersions(gateway);
+        var longSearches = new LongSearchQueue(context);
         var readWindow = new ReadWindow(context);
         MemoryBudget budget = context.platform().memory().getBudget();
+        long searchBytes = context.loopIndex() == 0
+                ? budget.getSearchBytes()
+                : budget.getCheckSearchBytes() / context.gatewayCount();
         services = new SearchServices(
                 gateway,
                 localCachesByShard,
@@ -42,7 +46,8 @@ public final class Searches {
                 new BanFilter(context, gateway.dispatcher()),
                 new HubCache(edgeVersions, budget.getSearchCacheBytes() / context.gatewayCount()),
                 readWindow,
-                new SearchMemory(budget.getSearchBytes() / context.gatewayCount()));
+                longSearches,
+                new SearchMemory(context, searchBytes, longSearches::markOverloaded));
         checkSearches = new Admission(context, "searches of checks");
         pathReads = new Admission(context, "searches");
     }

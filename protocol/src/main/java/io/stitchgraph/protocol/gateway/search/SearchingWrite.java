@@ -42,7 +42,6 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
 
     /** The search from one key, at one version of the edges. */
     private final class KeySearch extends Request<GraphPath> {
-        final SearchMemory.Share memory = services.memory().new Share();
         final Traversal traversal;
         final BanSearch search;
         final int position;
@@ -50,8 +49,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         KeySearch(int position, long edgeVersion, @Nullable OwnEdges addedEdges, Callback<GraphPath> onOutcome) {
             super(onOutcome);
             this.position = position;
-            traversal =
-                    new Traversal(services, this, memory, query.limits(), edgeVersion, addedEdges, /* isCheck= */ true);
+            traversal = new Traversal(services, this, query.limits(), edgeVersion, addedEdges, /* isCheck= */ true);
             search = new BanSearch(traversal, List.of(checkKeys.get(position)), this::completeWithNote);
         }
 
@@ -94,8 +92,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
 
         @Override
         public void handleDone() {
-            memory.release();
-            traversal.releaseWindow();
+            traversal.releaseResources();
         }
     }
 
@@ -154,7 +151,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
     @Override
     public void handlePossibleBan(List<AbsentKey> newAbsentKeys) {
         absentKeys = newAbsentKeys;
-        ReadVersions.Confirmation confirmation = services.edgeVersions().selectVersion(query.mode());
+        ReadVersions.Confirmation confirmation = services.edgeVersions().selectVersionSinceRemoval(query.mode());
         for (int position = 0; confirmation != null && position < states.size(); position++) {
             if (states.get(position).search == null) {
                 startSearch(position, confirmation);
@@ -180,7 +177,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
                 state.path = GraphPath.createNotFound(0);
             } else {
                 if (state.search == null) {
-                    startSearch(position, services.edgeVersions().selectVersion(query.mode()));
+                    startSearch(position, services.edgeVersions().selectVersionSinceRemoval(query.mode()));
                 }
                 confirmEdgeVersion(position);
             }

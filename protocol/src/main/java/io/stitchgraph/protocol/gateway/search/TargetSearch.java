@@ -88,6 +88,7 @@ final class TargetSearch {
             traversal.scheduleSlice(meetings.size(), (count, priority, onEnd) -> {
                 var degrees = new NeighborhoodSlice(traversal, count, maxDegree, priority, result -> {
                     onEnd.run();
+                    result.releasePages();
                     handleDegrees(side, meetings, result);
                 });
                 for (int index = 0; index < count; index++) {

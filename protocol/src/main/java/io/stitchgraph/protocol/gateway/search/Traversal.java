@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The graph that one search sees, and its access to the shards. The search of a check reads at once while it is small, and
- * then passes the gateway's {@link ReadWindow}. All other work passes its {@link BulkQueue}, so that it yields to checks.
+ * then passes the gateway's {@link ReadWindow}. All other work passes its {@link BulkQueue}, so that it yields to checks, and a long search first passes its {@link LongSearchQueue}.
  * Owned by the event loop.
  */
 final class Traversal {
@@ -34,6 +34,12 @@ final class Traversal {
     private static final int MAX_LOCAL_READS = 256;
 
     private static final int MAX_SLICE_NODES = 2048;
+
+    /** A slice is held until its last node is expanded, so one of large nodes has fewer. */
+    private static final int TARGET_SLICE_BYTES = 1 << 20;
+
+    /** The memory of a skipped hub besides its key. */
+    private static final int HUB_BYTES = 128;
 
     /** The slices of a search never overtake the queue: their due time is the request's timeout. */
     private static final double SLICE_PROGRESS = 2;
@@ -55,19 +61,20 @@ final class Traversal {
     private ReadWindow.@Nullable Share windowShare;
     private long readCount;
     private int localReadCount;
+    private long pageCount;
+    private long pageBytes;
+    private boolean isLong;
 
-    /** The owner of request releases memory when request ends. */
     Traversal(
             SearchServices services,
             Request<?> request,
-            SearchMemory.Share memory,
             SearchLimits limits,
             long version,
             @Nullable OwnEdges ownEdges,
             boolean isCheck) {
         this.services = services;
         this.request = request;
-        this.memory = memory;
+        memory = services.memory().new Share(request);
         this.limits = limits;
         this.version = version;
         this.ownEdges = ownEdges;
@@ -76,6 +83,9 @@ final class Traversal {
 
     /** Passes reader a slice of at most remainingCount nodes, now or later. */
     void scheduleSlice(int remainingCount, SliceReader reader) {
+        if (request.isDone()) {
+            return;
+        }
         Services gateway = services.gateway();
         if (isCheck && windowShare == null && readCount + remainingCount <= MAX_URGENT_READS) {
             readCount += remainingCount;
@@ -86,6 +96,11 @@ final class Traversal {
             }
             int count = takeSlice(remainingCount, /* isBesideChecks= */ true);
             windowShare.submitSlice(count, onEnd -> reader.readSlice(count, ReadPriority.LOW, onEnd));
+        } else if (!isLong
+                && services.longSearches()
+                        .isLong(pageBytes + Math.min(remainingCount, MIN_SLICE_NODES) * computeMeanPageBytes())) {
+            isLong = true;
+            services.longSearches().submitSearch(request, () -> scheduleSlice(remainingCount, reader));
         } else if (remainingCount < BulkQueue.SLICE_COST && !gateway.checks().isActive()) {
             readCount += remainingCount;
             reader.readSlice(remainingCount, ReadPriority.NORMAL, () -> {});
@@ -98,11 +113,24 @@ final class Traversal {
         }
     }
 
-    /** The search of a check must call this when its request ends. */
-    void releaseWindow() {
+    /** Must be called when the search ends. */
+    void releaseResources() {
+        memory.release();
         if (windowShare != null) {
             windowShare.release();
         }
+        if (isLong) {
+            services.longSearches().releaseSearch(request);
+        }
+    }
+
+    void recordPage(int byteCount) {
+        pageCount++;
+        pageBytes += byteCount;
+    }
+
+    private long computeMeanPageBytes() {
+        return 1 + pageBytes / Math.max(1, pageCount);
     }
 
     ServerContext getContext() {
@@ -113,7 +141,10 @@ final class Traversal {
         int maxCount = isBesideChecks ? 2 * BulkQueue.SLICE_COST : MAX_SLICE_NODES;
         int count = Math.min(
                 remainingCount,
-                Math.clamp(readCount / 2, getContext().getKnob("searchSliceNodeCount", 1, MIN_SLICE_NODES), maxCount));
+                Math.clamp(
+                        Math.min(readCount / 2, TARGET_SLICE_BYTES / computeMeanPageBytes()),
+                        getContext().getKnob("searchSliceNodeCount", 1, MIN_SLICE_NODES),
+                        maxCount));
         readCount += count;
         return count;
     }
@@ -145,21 +176,18 @@ final class Traversal {
 
     /** Counts a hub once, even if both sides of a search reach it. */
     void recordHub(byte[] key) {
-        skippedHubs.add(ByteBuffer.wrap(key));
+        if (skippedHubs.add(ByteBuffer.wrap(key))) {
+            memory.addBytes(HUB_BYTES + key.length);
+        }
     }
 
     int getSkippedHubCount() {
         return skippedHubs.size();
     }
 
-    /** Returns false if it has failed the request. */
+    /** byteCount may be negative. Returns false if the request has ended, as it does when the memory is used up. */
     boolean reserveMemory(long byteCount) {
-        if (!memory.addBytes(byteCount)) {
-            request.fail(
-                    ErrorCode.RESOURCE_EXHAUSTED,
-                    "server %d has no memory for the nodes that this search visits; repeat it later, or lower maxVisited=%d"
-                            .formatted(getContext().serverId(), limits.maxVisited()));
-        }
+        memory.addBytes(byteCount);
         return !request.isDone();
     }
 

@@ -8,6 +8,7 @@ import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.shard.label.DeltaFollower;
 import io.stitchgraph.storage.edge.EdgeStore;
+import io.stitchgraph.storage.edge.ReadCallback;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,7 +30,7 @@ final class ComponentEdgeReader {
     private final DeltaFollower follower;
     private final EdgeStore store;
     private final GroupRequest.Scan scan;
-    private final Consumer<@Nullable Slice<VersionedEdge>> callback;
+    private final ReadCallback<Slice<VersionedEdge>> callback;
     private final List<VersionedEdge> edges = new ArrayList<>();
     private int groupCount;
 
@@ -39,7 +40,7 @@ final class ComponentEdgeReader {
             DeltaFollower follower,
             EdgeStore store,
             GroupRequest.Scan scan,
-            Consumer<@Nullable Slice<VersionedEdge>> callback) {
+            ReadCallback<Slice<VersionedEdge>> callback) {
         this.loop = loop;
         this.follower = follower;
         this.store = store;
@@ -64,12 +65,15 @@ final class ComponentEdgeReader {
                         scan.version(),
                         edgePosition,
                         scan.limit() - edges.size(),
-                        slice -> handleGroup(memberPosition, members.nextPosition(), slice)));
+                        new ReadCallback<>(
+                                callback.isAbandoned(),
+                                slice -> handleGroup(memberPosition, members.nextPosition(), slice))));
     }
 
     /** A slice of members may end early at former ones, which retention drops. A group must be the same on every replica. */
     private void collectMembers(List<byte[]> members, byte[] position, Consumer<Slice<byte[]>> onCollected) {
-        if (!follower.hasApplied(scan.version())
+        if (callback.isAbandoned().getAsBoolean()
+                || !follower.hasApplied(scan.version())
                 || scan.version() < follower.getLabels().getBase().version()) {
             callback.accept(null);
             return;

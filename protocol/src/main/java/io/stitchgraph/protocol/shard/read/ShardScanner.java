@@ -30,10 +30,9 @@ import io.stitchgraph.protocol.shard.shipping.EdgeReadBarrier;
 import io.stitchgraph.protocol.shard.shipping.UnshippedEdges;
 import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import io.stitchgraph.storage.edge.EdgeStore;
+import io.stitchgraph.storage.edge.ReadCallback;
 import io.stitchgraph.storage.edge.ReadPriority;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,11 +57,14 @@ public final class ShardScanner {
     private final EdgeReadBarrier barrier;
     private final BanRecordBarrier banBarrier;
     private final Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot;
-    /** The scans that the edge store has. Each has the oldest version that it reads. A repeated attempt must not add to its queue. */
-    private final Map<Caller, Long> runningScans = new HashMap<>();
+    /** A repeated attempt must not add to the edge store's queue. */
+    private final RunningScans runningScans;
+
+    private final HubScans hubScans;
 
     public ShardScanner(
             ServerContext context,
+            int shardId,
             ShardReader reader,
             DeltaFollower follower,
             ShardLog log,
@@ -76,6 +78,8 @@ public final class ShardScanner {
         this.log = log;
         this.barrier = barrier;
         this.banBarrier = banBarrier;
+        runningScans = new RunningScans(context, shardId);
+        hubScans = new HubScans(context);
     }
 
     public void handleScan(Caller caller, GroupRequest.Scan scan) {
@@ -102,7 +106,12 @@ public final class ShardScanner {
                 () -> {
                     int maxCount =
                             request.priority() == ReadPriority.LOW ? MAX_SCANS_BEFORE_LOW_PRIORITY : MAX_RUNNING_SCANS;
-                    if (startScan(caller, request.version(), request.version(), maxCount)) {
+                    if (startScan(
+                            caller,
+                            request.getRetryNanos(),
+                            request.version(),
+                            request.version(),
+                            runningScans.getCount() < maxCount)) {
                         runWithReverseEntries(caller, () -> readNeighborhoods(caller, request));
                     }
                 });
@@ -135,7 +144,7 @@ public final class ShardScanner {
                 request.version(),
                 request.priority(),
                 context.getKnob("neighborhoodBytes", 1024, MAX_NEIGHBORHOOD_BYTES),
-                result -> sendPayload(caller, result == null ? null : Bytes.wrap(result)));
+                createCallback(caller, result -> sendPayload(caller, result == null ? null : Bytes.wrap(result))));
     }
 
     private void runWhenReadable(Caller caller, long version, boolean readsEdges, Runnable task) {
@@ -186,16 +195,19 @@ public final class ShardScanner {
     }
 
     /** Returns false if it has answered instead. */
-    private boolean startScan(Caller caller, long version, long oldestReadVersion, int maxRunningCount) {
+    private boolean startScan(
+            Caller caller, long retryNanos, long version, long oldestReadVersion, boolean hasCapacity) {
         if (!reader.isServing() || !follower.hasApplied(version)) {
             ShardReader.refuse(caller);
-        } else if (runningScans.size() >= maxRunningCount && !runningScans.containsKey(caller)) {
-            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
-        } else if (runningScans.putIfAbsent(caller, oldestReadVersion) != null) {
+        } else if (runningScans.renewScan(caller)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
         } else if (isExpired(oldestReadVersion)) {
-            sendPayload(caller, null);
+            caller.sendStatus(CallResponse.Status.VERSION_EXPIRED, 0);
+        } else if (!hasCapacity) {
+            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
         } else {
+            runningScans.addScan(caller, oldestReadVersion, retryNanos);
+
             return true;
         }
         return false;
@@ -224,7 +236,10 @@ public final class ShardScanner {
     }
 
     private void runScan(Caller caller, GroupRequest.Scan scan) {
-        if (!startScan(caller, scan.version(), findOldestReadVersion(scan), MAX_RUNNING_SCANS)) {
+        boolean hasCapacity = runningScans.getCount() < MAX_RUNNING_SCANS
+                && (scan.kind() != GroupRequest.Scan.Kind.HUBS || hubScans.hasCapacity());
+        if (!startScan(
+                caller, GroupRequest.Scan.RETRY_NANOS, scan.version(), findOldestReadVersion(scan), hasCapacity)) {
             return;
         }
         if (scan.getAfterVersion() > 0
@@ -277,7 +292,7 @@ public final class ShardScanner {
     }
 
     private void refuseCursor(Caller caller) {
-        runningScans.remove(caller);
+        runningScans.removeScan(caller);
         caller.sendInvalid("cursor is not valid");
     }
 
@@ -318,10 +333,13 @@ public final class ShardScanner {
                                     scan.version(),
                                     scan.position(),
                                     scan.limit(),
-                                    edges -> sendSlice(
+                                    createCallback(
                                             caller,
-                                            edges,
-                                            (removed, writer) -> removed.edge().encode(writer)));
+                                            edges -> sendSlice(
+                                                    caller,
+                                                    edges,
+                                                    (removed, writer) ->
+                                                            removed.edge().encode(writer))));
                 case NODE_BAN_CHANGES ->
                     BanChangeScan.readHistory(
                             index,
@@ -340,25 +358,14 @@ public final class ShardScanner {
                             scan,
                             changes -> sendSlice(caller, changes, BanChange::encode));
                 case NEIGHBORS -> runWithReverseEntries(caller, () -> scanNeighbors(caller, scan));
-                case HUBS ->
-                    runWithReverseEntries(
-                            caller,
-                            () -> log.getEdgeStore()
-                                    .findHubs(
-                                            scan.version(),
-                                            scan.label(),
-                                            scan.limit(),
-                                            hubs -> sendSlice(
-                                                    caller,
-                                                    hubs == null ? null : new Slice<>(hubs, null),
-                                                    Hub::encode)));
+                case HUBS -> runWithReverseEntries(caller, () -> scanHubs(caller, scan));
                 case COMPONENT_EDGES ->
                     new ComponentEdgeReader(
                                     context.platform().loop(),
                                     follower,
                                     log.getEdgeStore(),
                                     scan,
-                                    edges -> sendSlice(caller, edges, VersionedEdge::encode))
+                                    createCallback(caller, edges -> sendSlice(caller, edges, VersionedEdge::encode)))
                             .readEdges();
                 default ->
                     log.getEdgeStore()
@@ -367,11 +374,25 @@ public final class ShardScanner {
                                     scan.version(),
                                     scan.position(),
                                     scan.limit(),
-                                    edges -> sendSlice(caller, edges, VersionedEdge::encode));
+                                    createCallback(caller, edges -> sendSlice(caller, edges, VersionedEdge::encode)));
             }
         } catch (CorruptDataException _) {
             refuseCursor(caller);
         }
+    }
+
+    private <T> ReadCallback<T> createCallback(Caller caller, Consumer<@Nullable T> onResult) {
+        return new ReadCallback<>(runningScans.createAbandonmentTest(caller), onResult);
+    }
+
+    /** The gateway must know that this replica has the scan, because the others may refuse its hedges. */
+    private void scanHubs(Caller caller, GroupRequest.Scan scan) {
+        caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        hubScans.submitScan(
+                log.getEdgeStore(),
+                scan,
+                createCallback(
+                        caller, hubs -> sendSlice(caller, hubs == null ? null : new Slice<>(hubs, null), Hub::encode)));
     }
 
     private void scanNeighbors(Caller caller, GroupRequest.Scan scan) {
@@ -383,8 +404,12 @@ public final class ShardScanner {
                         scan.version(),
                         position.readBytes(),
                         scan.limit(),
-                        edges -> sendSlice(
-                                caller, edges == null ? null : addKeyToPosition(key, edges), VersionedEdge::encode));
+                        createCallback(
+                                caller,
+                                edges -> sendSlice(
+                                        caller,
+                                        edges == null ? null : addKeyToPosition(key, edges),
+                                        VersionedEdge::encode)));
     }
 
     private void runWithReverseEntries(Caller caller, Runnable scan) {
@@ -394,7 +419,7 @@ public final class ShardScanner {
         } else if (context.view().getUpgradeVersion() == ClusterView.UNKNOWN_VERSION) {
             sendPayload(caller, null);
         } else {
-            runningScans.remove(caller);
+            runningScans.removeScan(caller);
             String reason =
                     "the edges of earlier releases are still being indexed by their targets, which is %d%% complete on this node's shard"
                             .formatted(log.getBackfill().computePercent(shardCount));
@@ -414,7 +439,7 @@ public final class ShardScanner {
 
     /** Refuses if payload is null, or if retention has begun to delete what the scan has read. */
     private void sendPayload(Caller caller, @Nullable Bytes payload) {
-        Long oldestReadVersion = runningScans.remove(caller);
+        Long oldestReadVersion = runningScans.removeScan(caller);
         if (oldestReadVersion != null && isExpired(oldestReadVersion)) {
             caller.sendStatus(CallResponse.Status.VERSION_EXPIRED, 0);
         } else if (payload == null) {
