@@ -66,7 +66,7 @@ class PurgeProgressTest {
 
     private void runPurge() {
         fixture.store.dropHiddenEntries(REMOVAL_VERSION);
-        fixture.runWithCheckpoints(Duration.ofSeconds(120));
+        fixture.runWithCheckpoints(Duration.ofMinutes(2));
     }
 
     private void assertPurged() {
