@@ -44,6 +44,9 @@ final class ParquetCodecs implements CompressionCodecFactory {
     public void release() {}
 
     private static byte[] decompressPage(CompressionCodecName codec, byte[] page, int size) throws IOException {
+        if (page.length == 0 && size == 0) {
+            return page; // Spark does not compress the empty values of a page that has only nulls.
+        }
         return switch (codec) {
             case SNAPPY -> Snappy.uncompress(page);
             case ZSTD -> Zstd.decompress(page, size);

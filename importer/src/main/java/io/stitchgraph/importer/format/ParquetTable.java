@@ -226,7 +226,7 @@ public final class ParquetTable implements Table {
         private void openColumns(PageReadStore rowGroup) {
             FileMetaData metadata = reader.getFileMetaData();
             ColumnReadStore store = new ColumnReadStoreImpl(
-                    rowGroup,
+                    new NonEmptyPages(rowGroup),
                     new DummyRecordConverter(metadata.getSchema()).getRootConverter(),
                     metadata.getSchema(),
                     metadata.getCreatedBy());

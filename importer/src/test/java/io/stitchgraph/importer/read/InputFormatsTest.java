@@ -313,4 +313,11 @@ class InputFormatsTest extends InputTestBase {
         List<Path> files = List.of(writeFile("ring.metis", "3 3\n2 3\n1 3\n1 2\n"));
         assertThatThrownBy(() -> parseFiles(files)).hasMessageContaining("METIS");
     }
+
+    /** Its Snappy pages of version 2 include some without rows, and one of a null that has zero bytes. */
+    @Test
+    void readsParquetPagesWithoutValues() throws IOException {
+        parseBytes(readParquetFixture("empty-pages"), LINKS.split(" "));
+        assertThat(formatEdges()).isEqualTo("a:5001-c:77 a:5002-c:78 a:5002-d:31");
+    }
 }
