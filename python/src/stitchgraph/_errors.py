@@ -4,7 +4,14 @@ from collections.abc import Sequence
 
 # With these codes the server has refused a request as a whole, so a write has stored nothing.
 REJECTION_CODES = frozenset(
-    {"INVALID_ARGUMENT", "UNAUTHENTICATED", "PERMISSION_DENIED", "FAILED_PRECONDITION", "PAYLOAD_TOO_LARGE"}
+    {
+        "INVALID_ARGUMENT",
+        "UNAUTHENTICATED",
+        "PERMISSION_DENIED",
+        "FAILED_PRECONDITION",
+        "VERSION_EXPIRED",
+        "PAYLOAD_TOO_LARGE",
+    }
 )
 
 # With these codes the same call may succeed later, or on another server.

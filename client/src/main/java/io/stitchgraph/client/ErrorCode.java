@@ -74,6 +74,7 @@ public enum ErrorCode {
                 || this == UNAUTHENTICATED
                 || this == PERMISSION_DENIED
                 || this == FAILED_PRECONDITION
+                || this == VERSION_EXPIRED
                 || this == PAYLOAD_TOO_LARGE;
     }
 }

@@ -320,6 +320,7 @@ public final class ImportCommand implements Callable<Integer> {
                 throw new IOException(e.getMessage() + describeRestore(writer), e);
             }
             checkpoint.deleteFile();
+            upload.checkNoLaterRemoval();
             reportResult(
                     sink,
                     result,

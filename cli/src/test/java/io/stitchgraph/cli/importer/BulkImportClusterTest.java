@@ -107,6 +107,7 @@ class BulkImportClusterTest {
         runSuccessfully(cluster, command);
         String operationId = client.listOperations().getLast().operationId();
         runSuccessfully(cluster, "remove", "load", operationId, "--dry-run");
+        runSuccessfully(cluster, "remove", "nodes", "unrelated:1", "--yes");
         runSuccessfully(cluster, command);
         runSuccessfully(cluster, "remove", "load", operationId, "--yes");
 
@@ -131,6 +132,9 @@ class BulkImportClusterTest {
                 .isGreaterThan(earlierVersion);
         assertThatThrownBy(client.withRequiredVersion(() -> 2)::readVersion)
                 .hasMessageContaining("precedes this cluster");
+        assertThat(runCommand(cluster, "unban", "path:1", "--based-on-version=" + earlierVersion).error())
+                .contains("VERSION_EXPIRED")
+                .doesNotContain("may have taken effect", "add --based-on-version");
         writeFile("edges.csv", rows);
         assertThat(runSuccessfully(cluster, "import", "--checkpoint=" + checkpoint, edges)
                         .error())

@@ -85,7 +85,6 @@ public final class BulkImport {
      */
     public long loadEdges(InputReader.Plan plan, RecordSink sink, boolean skipsBadRows) throws IOException {
         checkNotFailed(load.getInitialStatus());
-        checkNoLaterRemoval(load.getInitialStatus());
         long skippedCount = checkpoint.bindOperation(load.getOperationId());
         load.addReceipts(checkpoint.getReceipts());
         long earlierBlockedCount = checkpoint.getBlockedCount();
@@ -239,19 +238,23 @@ public final class BulkImport {
         }
     }
 
-    /** A load that is done takes no edge, so this run cannot replace what a removal, such as the load's undo, has taken since. */
-    private void checkNoLaterRemoval(OperationStatus status) throws IOException {
+    /**
+     * A load that was done when this run began takes no edge, so the run cannot replace what a removal, such as the load's undo, has
+     * taken since. It follows the run's bans, which a killed run may have left unwritten.
+     */
+    public void checkNoLaterRemoval() throws IOException {
+        OperationStatus status = load.getInitialStatus();
         Long loadVersion = status.version();
         for (OperationStatus other : loadVersion == null ? List.<OperationStatus>of() : client.listOperations()) {
-            if (other.kind().equals("removal")
+            long removedCount = other.counts().getOrDefault("removedEdgeCount", 0L);
+            if (removedCount > 0
                     && !other.name().startsWith("dry run ")
                     && Objects.requireNonNullElse(other.version(), 0L) > Objects.requireNonNull(loadVersion)) {
-                checkpoint.deleteFile();
-                throw new IOException(
-                        "operation " + status.operationId() + " has loaded this name in version " + loadVersion
-                                + ", and the removal " + other.operationId()
-                                + " may have taken its edges since; nothing was imported."
-                                + " To load them again, pass another --load-name");
+                throw new IOException("the load is complete, with its bans, but this run has written no edge: operation "
+                        + status.operationId() + " has loaded this name in version " + loadVersion
+                        + ", and the removal " + other.operationId() + " has removed "
+                        + formatCount(removedCount, "edge")
+                        + " since. Only if they are this load's, and are to return, pass another --load-name");
             }
         }
     }
