@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 
 /** The options that tell a command how to reach a cluster. Use it as a picocli mixin. */
 public final class ConnectionOptions {
-    private static final String TOKEN_VARIABLE = "STITCHGRAPH_TOKEN";
+    public static final String TOKEN_VARIABLE = "STITCHGRAPH_TOKEN";
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
@@ -104,11 +104,15 @@ public final class ConnectionOptions {
         }
     }
 
+    public static @Nullable String readEnvironmentToken() {
+        String token = System.getenv(TOKEN_VARIABLE);
+        return token == null || token.isBlank() ? null : token.strip();
+    }
+
     /** Returns the token from --token-file or else from the environment, or null if there is none. */
     private @Nullable String readToken() {
         if (tokenFile == null) {
-            String token = System.getenv(TOKEN_VARIABLE);
-            return token == null || token.isBlank() ? null : token.strip();
+            return readEnvironmentToken();
         }
         try {
             return Files.readString(tokenFile).strip();

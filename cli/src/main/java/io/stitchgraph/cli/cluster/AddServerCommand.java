@@ -1,5 +1,7 @@
 package io.stitchgraph.cli.cluster;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.AccessSettings;
 import io.stitchgraph.client.ClientOptions;
@@ -83,9 +85,7 @@ final class AddServerCommand implements Callable<Integer> {
                         .toList())
                 .setClusterBinding(new ClusterBinding(configs.getFirst().clusterId()));
         if (!isLocal) {
-            options.setCaFile(deployment.getCaFile())
-                    .setToken(Files.readString(deployment.getTokenFile(Role.ADMIN))
-                            .strip());
+            selectToken(options.setCaFile(deployment.getCaFile()), deployment.getTokenFile(Role.ADMIN));
         }
         if (!isLocal && host == null && resumedId == null) {
             throw new IllegalArgumentException("name the new server's machine as " + Host.SYNTAX);
@@ -122,6 +122,25 @@ final class AddServerCommand implements Callable<Integer> {
         output.flush();
         directory.finishAddition(server.id());
         return 0;
+    }
+
+    /** Gives options the token of tokenFile, or after its rotation that of the environment. */
+    private static void selectToken(ClientOptions options, Path tokenFile) throws IOException {
+        List<String> tokens = Stream.of(Files.readString(tokenFile).strip(), ConnectionOptions.readEnvironmentToken())
+                .filter(Objects::nonNull)
+                .toList();
+        for (String token : tokens) {
+            try (var client = new StitchgraphClient(options.setToken(token))) {
+                client.getStatus();
+                return;
+            } catch (StitchgraphException exception) {
+                if (exception.getCode() != ErrorCode.UNAUTHENTICATED) {
+                    throw exception;
+                }
+            }
+        }
+        throw new IOException("the cluster does not accept the token in " + tokenFile
+                + "; put the current admin token there, or in the variable " + ConnectionOptions.TOKEN_VARIABLE);
     }
 
     /** The directory's copies are those of the cluster's creation, and may list a token that has been revoked since. */

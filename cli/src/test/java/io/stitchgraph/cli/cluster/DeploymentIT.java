@@ -274,6 +274,27 @@ class DeploymentIT {
                 .contains("two servers would use");
     }
 
+    @Test
+    void namesTheTokenFileOfAnAdditionAfterTheAdminTokenWasRotated() throws Exception {
+        port = TestPorts.reserveRange();
+        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
+        for (int serverId = 0; serverId < 3; serverId++) {
+            startServer(serverId);
+        }
+        try (var writer = createClient(0, readToken("write"))) {
+            writer.writeEdges(EDGES);
+        }
+        Path tokenFile = path.resolve("admin.token");
+        String currentToken = readToken("admin");
+        Files.writeString(tokenFile, "revoked");
+
+        assertThat(runFailingCommand("cluster", "add-server", "--directory", path, getHost(3)))
+                .contains(tokenFile.toString(), "STITCHGRAPH_TOKEN");
+
+        Files.writeString(tokenFile, currentToken);
+        runCommand("cluster", "add-server", "--directory", path, getHost(3));
+    }
+
     private void rotateWriteToken(List<Path> configFiles) throws IOException {
         for (Path configFile : configFiles) {
             Files.writeString(
