@@ -4,6 +4,14 @@
 groups:
   - name: stitchgraph
     rules:
+      - alert: StitchgraphClusterDown
+        # Every other critical alert needs a server that answers.
+        expr: max by (job) (up{job="stitchgraph"}) == 0 or absent(up{job="stitchgraph"})
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No server answers, or Prometheus finds none, so every check may be failing."
+
       - alert: StitchgraphServerDown
         expr: up{job="stitchgraph"} == 0
         for: 1m
@@ -52,6 +60,15 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the requests fail; a group may have no majority."
+
+      - alert: StitchgraphSearchesFailing
+        expr: >-
+          sum by (job) (rate(stitchgraph_failed_search_checks_total[3m]))
+          / sum by (job) (rate(stitchgraph_failed_search_checks_total[3m]) + rate(stitchgraph_searched_checks_total[3m])) > 0.05
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the checks with nearestBan get an error in place of its answer."
 
       - alert: StitchgraphOverloaded
         expr: >-

@@ -84,6 +84,20 @@ class ChangeFeedTest {
     }
 
     @Test
+    void endsAWaitWhenItsServerDrains() {
+        var query = new ChangeQuery(null, null, 10, 30_000);
+        Call<ChangePage> call = script.client.sendCall(
+                "readChanges", 1, 35_000, (service, callback) -> service.readChanges(query, 35_000, callback));
+        script.runFor(Duration.ofSeconds(10));
+
+        script.cluster.getIncarnation(1).setDraining(true);
+        script.runFor(Duration.ofMillis(100));
+
+        assertThat(call.isDone()).isTrue();
+        assertThat(call.getResult().events()).isEmpty();
+    }
+
+    @Test
     void waitsForAnEventAndNotForOtherVersions() {
         var query = new ChangeQuery(null, null, 10, 3_000);
         Call<ChangePage> call = script.client.sendCall(

@@ -1,7 +1,5 @@
 package io.stitchgraph.cli.cluster;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.AccessSettings;
 import io.stitchgraph.client.ClientOptions;
@@ -24,12 +22,14 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;

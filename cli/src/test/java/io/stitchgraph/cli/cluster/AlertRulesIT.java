@@ -31,6 +31,12 @@ class AlertRulesIT {
     private record Series(String selector, String values) {}
 
     private static final Map<String, List<Series>> SERIES_BY_ALERT = Map.ofEntries(
+            createCase("ClusterDown", "up{", "1x60 0x60"),
+            Map.entry(
+                    "SearchesFailing",
+                    List.of(
+                            new Series("stitchgraph_failed_search_checks_total{", "0+10x60 700+100x60"),
+                            new Series("stitchgraph_searched_checks_total{", "0+1000x120"))),
             createCase("ServerDown", "up{", "1x60 0x60"),
             createCase("ServerUnheard", "stitchgraph_servers{state='down',", "0x60 1x60"),
             createCase("ServerCutOff", "stitchgraph_servers{state='unknown',", "0x60 2x60"),
@@ -200,6 +206,10 @@ class AlertRulesIT {
                     .isEmpty();
             cluster.killServer(1);
             waitForAlerts(cluster, "GroupWithoutLeader", "ServerCutOff", "ServerNotReady");
+            assertThat(cluster.runQuery("ALERTS{alertname='StitchgraphClusterDown'}"))
+                    .isEmpty();
+            cluster.killServer(2);
+            waitForAlerts(cluster, "ClusterDown");
         }
     }
 

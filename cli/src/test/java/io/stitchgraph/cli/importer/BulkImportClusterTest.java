@@ -132,7 +132,8 @@ class BulkImportClusterTest {
                 .isGreaterThan(earlierVersion);
         assertThatThrownBy(client.withRequiredVersion(() -> 2)::readVersion)
                 .hasMessageContaining("precedes this cluster");
-        assertThat(runCommand(cluster, "unban", "path:1", "--based-on-version=" + earlierVersion).error())
+        assertThat(runCommand(cluster, "unban", "path:1", "--based-on-version=" + earlierVersion)
+                        .error())
                 .contains("VERSION_EXPIRED")
                 .doesNotContain("may have taken effect", "add --based-on-version");
         writeFile("edges.csv", rows);

@@ -13,7 +13,11 @@ public final class CheckOutcomes {
     /** A checked node is in a component with a ban. */
     final LongAdder flaggedCount = new LongAdder();
 
+    /** A search has found a path to a ban, or all have found none. */
     final LongAdder searchedCount = new LongAdder();
+
+    /** No search has found a path, and one has an error in place of its answer. */
+    final LongAdder failedSearchCount = new LongAdder();
 
     /** A search has found a path to a ban. */
     final LongAdder nearBanCount = new LongAdder();
@@ -30,13 +34,18 @@ public final class CheckOutcomes {
                 break;
             }
         }
+        boolean isNearBan = false;
+        boolean hasFailure = false;
+        for (NearestBan search : result.nearestBans()) {
+            isNearBan |=
+                    search instanceof NearestBan.Answer answer && answer.path().isFound();
+            hasFailure |= search instanceof NearestBan.Failure;
+        }
+        if (isNearBan) {
+            nearBanCount.increment();
+        }
         if (!result.nearestBans().isEmpty()) {
-            searchedCount.increment();
-            if (result.nearestBans().stream()
-                    .anyMatch(ban -> ban instanceof NearestBan.Answer answer
-                            && answer.path().isFound())) {
-                nearBanCount.increment();
-            }
+            (hasFailure && !isNearBan ? failedSearchCount : searchedCount).increment();
         }
     }
 }

@@ -61,6 +61,7 @@ public final class MetricsScrape {
         addCounter(PREFIX + "answered.checks", checks.answeredCount.sum());
         addCounter(PREFIX + "flagged.checks", checks.flaggedCount.sum());
         addCounter(PREFIX + "searched.checks", checks.searchedCount.sum());
+        addCounter(PREFIX + "failed.search.checks", checks.failedSearchCount.sum());
         addCounter(PREFIX + "near.ban.checks", checks.nearBanCount.sum());
         addStatusMetrics(status);
         AccessState.CertificateExpiry expiry = access.getCertificateExpiry();

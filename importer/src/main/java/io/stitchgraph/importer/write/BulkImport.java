@@ -250,11 +250,12 @@ public final class BulkImport {
             if (removedCount > 0
                     && !other.name().startsWith("dry run ")
                     && Objects.requireNonNullElse(other.version(), 0L) > Objects.requireNonNull(loadVersion)) {
-                throw new IOException("the load is complete, with its bans, but this run has written no edge: operation "
-                        + status.operationId() + " has loaded this name in version " + loadVersion
-                        + ", and the removal " + other.operationId() + " has removed "
-                        + formatCount(removedCount, "edge")
-                        + " since. Only if they are this load's, and are to return, pass another --load-name");
+                throw new IOException(
+                        "the load is complete, with its bans, but this run has written no edge: operation "
+                                + status.operationId() + " has loaded this name in version " + loadVersion
+                                + ", and the removal " + other.operationId() + " has removed "
+                                + formatCount(removedCount, "edge")
+                                + " since. Only if they are this load's, and are to return, pass another --load-name");
             }
         }
     }

@@ -29,6 +29,9 @@ public final class FeedRead extends Request<ChangePage> {
 
     private static final long MIN_POLL_NANOS = 5 * MILLISECOND;
 
+    /** A server that stops answers its waiting calls first. Without any wait, a consumer would repeat its call in a tight loop. */
+    private static final long MAX_DRAINING_WAIT_NANOS = 500 * MILLISECOND;
+
     /** A consumer that is behind gets an empty page after this share of its timeout, as in computeDueProgress. */
     private static final double MAX_EMPTY_PROGRESS = 0.5;
 
@@ -36,7 +39,7 @@ public final class FeedRead extends Request<ChangePage> {
     private final ServerContext context;
     private final ChangeQuery query;
     private final Callback<ChangePage> callback;
-    private final long waitEndNanos;
+    private final long startNanos;
 
     /** Null until the first round of a query without a start. */
     private @Nullable FeedCursor cursor;
@@ -47,7 +50,7 @@ public final class FeedRead extends Request<ChangePage> {
         this.query = query;
         this.callback = callback;
         context = services.context();
-        waitEndNanos = context.getNanoTime() + query.waitMillis() * MILLISECOND;
+        startNanos = context.getNanoTime();
     }
 
     @Override
@@ -115,7 +118,11 @@ public final class FeedRead extends Request<ChangePage> {
     }
 
     private void waitForVersion(FeedRound.Result lastRound) {
-        if (isDone() || context.getNanoTime() - waitEndNanos >= 0 || callback.isAbandoned()) {
+        long waitNanos = query.waitMillis() * MILLISECOND;
+        if (context.view().isDraining()) {
+            waitNanos = Math.min(waitNanos, MAX_DRAINING_WAIT_NANOS);
+        }
+        if (isDone() || context.getNanoTime() - startNanos >= waitNanos || callback.isAbandoned()) {
             sendPage(lastRound);
             return;
         }

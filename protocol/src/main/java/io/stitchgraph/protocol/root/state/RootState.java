@@ -318,8 +318,10 @@ public final class RootState {
     private void addAssignment(RootCommand.Report report, VersionAssignment assignment) {
         getBacklog(report.shardId()).addAssignment(assignment);
         if (assignment.version() == VersionAssignment.EXPIRED) {
-            context.addCount(
-                    Counter.EXPIRED_REPORTS, report.resolvedVersion() == RootCommand.Report.NO_VERSION ? 0 : 1);
+            // Every removal expires the reports that are under way, which shows no slow shard.
+            boolean isLate = report.resolvedVersion() != RootCommand.Report.NO_VERSION
+                    && report.resolvedVersion() >= getRemovals().lastVersion();
+            context.addCount(Counter.EXPIRED_REPORTS, isLate ? 1 : 0);
         } else {
             shipping.addAssignment(report.shardId(), assignment);
             context.addCount(Counter.ROOT_CHANGE_BYTES, report.changes().length());
