@@ -34,3 +34,10 @@ Offsets cannot be logged, and a jump in the samples looks like a time without wr
 - Downtime delays each purge by its length, until it is itself older than the setting. `PurgeDelayed` fires at a day.
 - An idle root logs an entry a minute. A change of the leader loses up to that much served time.
 - A version costs the root's leader one more binary search of the offsets. Entries have no new bytes.
+
+## What the simulation found
+
+Its seeds with clock steps fail in 15 of 40 on the earlier code, and in 10 of 20 with a planted deletion that is 10% early. They found two bugs of the new code, both after a start on clocks that are behind:
+
+- A downtime below a second later counted as drift, so an edge expired 0.1 s early. In such a term any lead is now a jump.
+- The term's first sample shared 100 ms with the last one of the previous term and replaced it. The jump was later put between them, and moved the older version too. Such a term now starts one interval later.

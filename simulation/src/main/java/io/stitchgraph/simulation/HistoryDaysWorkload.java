@@ -15,61 +15,85 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Sets historyDays to a few seconds, and checks that the root keeps the versions of that duration. It cannot run beside
- * removals, because a retention could delete the version before one, of which the oracle needs an export.
+ * Sets historyDays to a few seconds, and checks by the true time that the root keeps the versions of that duration, and deletes
+ * the others. The whole-history oracle cannot have it beside removals, because it needs an export of the version before each.
  */
 final class HistoryDaysWorkload {
     private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
     private final GraphCluster cluster;
     private final RecordingClient client;
-    private final SplittableRandom random;
     private final OperationCaller caller;
     private final LongSupplier requestedVersion;
     private final Duration historyDuration;
-    private int probeCount;
     private boolean isStopped;
+    private boolean isFinished;
+    private long checkedOldestVersion;
 
     /** Sends the setting. requestedVersion supplies the highest oldestVersion that a {@link Retainer} has. */
     HistoryDaysWorkload(
             GraphCluster cluster, RecordingClient client, SplittableRandom random, LongSupplier requestedVersion) {
         this.cluster = cluster;
         this.client = client;
-        this.random = random;
         this.requestedVersion = requestedVersion;
         caller = new OperationCaller(cluster, client, random);
         historyDuration = Draws.drawMillis(random, 500, 8_000);
         client.getVersions().followOldestVersion(this::readOldestVersion);
-        var changes = Map.of(
-                Setting.HISTORY_DAYS,
-                OptionalDouble.of(
-                        historyDuration.toMillis() / (double) Duration.ofDays(1).toMillis()));
+        sendDuration(caller, Setting.HISTORY_DAYS, historyDuration, () -> isStopped);
+        pollOldestVersion();
+    }
+
+    static void sendDuration(OperationCaller caller, Setting setting, Duration duration, BooleanSupplier isObsolete) {
+        var changes = createChanges(setting, duration);
         caller.<Settings>retryCall(
                 "changeSettings",
                 (service, callback) -> service.changeSettings(changes, TIMEOUT_MILLIS, callback),
-                () -> isStopped,
-                _ -> sendProbe());
+                isObsolete,
+                _ -> {});
+    }
+
+    private static Map<Setting, OptionalDouble> createChanges(Setting setting, Duration duration) {
+        return Map.of(
+                setting,
+                OptionalDouble.of(
+                        duration.toMillis() / (double) Duration.ofDays(1).toMillis()));
+    }
+
+    /** Returns the least true time in which the fastest clock measures duration. */
+    static long computeMinTrueNanos(Duration duration) {
+        return (long) (duration.toNanos() / (2 - GraphCluster.MIN_CLOCK_RATE));
     }
 
     void stopCalls() {
         isStopped = true;
     }
 
+    /** Waits on a healthy cluster until historyDays has deleted every version so far. */
+    void waitForDeletion() {
+        int serverId = cluster.getServerIds().getFirst();
+        changeSettings(serverId, createChanges(Setting.HISTORY_DAYS, historyDuration));
+        var edge = new TextEdge("history:1", "history:2", "link");
+        long lastVersion = client.retryCall(() -> client.writeEdges(serverId, List.of(edge), List.of(), TIMEOUT_MILLIS))
+                .stamp()
+                .version();
+        cluster.waitUntil(
+                "historyDays has deleted the versions before " + lastVersion,
+                FINISH_TIMEOUT,
+                () -> checkedOldestVersion >= lastVersion);
+    }
+
     /** Unsets historyDays on a healthy cluster and waits for all retentions. Returns how many the root lists as its own. */
     long finishRetentions() {
         client.waitForAllCalls();
         int serverId = cluster.getServerIds().getFirst();
-        client.retryCall(() -> client.<Settings>sendCall(
-                "changeSettings",
-                serverId,
-                TIMEOUT_MILLIS,
-                (service, callback) -> service.getOperations()
-                        .changeSettings(
-                                Map.of(Setting.HISTORY_DAYS, OptionalDouble.empty()), TIMEOUT_MILLIS, callback)));
+        changeSettings(serverId, Map.of(Setting.HISTORY_DAYS, OptionalDouble.empty()));
         long deadlineNanos = cluster.getScheduler().getNanoTime() + FINISH_TIMEOUT.toNanos();
         while (true) {
             cluster.getScheduler().runFor(POLL_INTERVAL);
@@ -88,6 +112,7 @@ final class HistoryDaysWorkload {
                     "a fault may only delay a retention: %s",
                     records);
             if (records.stream().allMatch(OperationRecord::isEnded)) {
+                isFinished = true;
                 client.getVersions().recordRetentionEnd(cluster.getScheduler().getNanoTime(), readOldestVersion());
                 return records.stream()
                         .filter(record -> record.definition().name().startsWith("historyDays"))
@@ -101,6 +126,14 @@ final class HistoryDaysWorkload {
         }
     }
 
+    private void changeSettings(int serverId, Map<Setting, OptionalDouble> changes) {
+        client.retryCall(() -> client.<Settings>sendCall(
+                "changeSettings",
+                serverId,
+                TIMEOUT_MILLIS,
+                (service, callback) -> service.getOperations().changeSettings(changes, TIMEOUT_MILLIS, callback)));
+    }
+
     private long readOldestVersion() {
         return cluster.getStatuses().stream()
                 .mapToLong(ServerStatus::oldestVersion)
@@ -108,28 +141,21 @@ final class HistoryDaysWorkload {
                 .orElse(0);
     }
 
-    /** The version before a write must stay for historyDuration from its start, less 5% for the clocks' drift. */
-    private void sendProbe() {
-        if (isStopped) {
+    /** The oldest version was committed historyDuration ago, so every write that began since then has a later one. */
+    private void pollOldestVersion() {
+        if (isFinished) {
             return;
         }
-        int serverId = Draws.drawElement(random, cluster.getServerIds());
-        if (cluster.getServer(serverId).isRunning()) {
-            var edge = new TextEdge("history:" + probeCount++, "history:", "link");
-            var call = client.writeEdges(serverId, List.of(edge), List.of(), TIMEOUT_MILLIS);
-            caller.runLater(historyDuration.multipliedBy(95).dividedBy(100), () -> {
-                if (call.isSuccessful()) {
-                    long version = call.getResult().stamp().version();
-                    long oldestVersion = readOldestVersion();
-                    checkThat(
-                            oldestVersion < version || oldestVersion <= requestedVersion.getAsLong(),
-                            "oldestVersion=%d, but the write with version=%d began less than historyDuration=%s ago",
-                            oldestVersion,
-                            version,
-                            historyDuration);
-                }
-            });
-        }
-        caller.runLater(Draws.drawMillis(random, 50, 1_000), this::sendProbe);
+        long sinceNanos = cluster.getScheduler().getNanoTime() - computeMinTrueNanos(historyDuration);
+        long writeVersion = client.getVersions().findMinWriteVersion(sinceNanos);
+        long oldestVersion = readOldestVersion();
+        checkThat(
+                oldestVersion < writeVersion || oldestVersion <= requestedVersion.getAsLong(),
+                "oldestVersion=%d, but the write with version=%d began less than historyDuration=%s ago",
+                oldestVersion,
+                writeVersion,
+                historyDuration);
+        checkedOldestVersion = oldestVersion;
+        caller.runLater(CHECK_INTERVAL, this::pollOldestVersion);
     }
 }

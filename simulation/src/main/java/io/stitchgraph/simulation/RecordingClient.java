@@ -101,6 +101,8 @@ final class RecordingClient {
 
     <T> Call<T> recordEdgeWrite(
             Call<T> call, List<TextEdge> edges, List<String> checkKeys, Function<T, Components> getComponents) {
+        call.addSuccessHandler(result -> versions.recordEdgeWrite(
+                call.getStartNanos(), getComponents.apply(result).stamp().version()));
         recordWrite(
                 call,
                 edges,

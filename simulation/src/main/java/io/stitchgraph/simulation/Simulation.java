@@ -25,6 +25,9 @@ final class Simulation {
 
     private static final Duration FINALIZATION_INTERVAL = Duration.ofSeconds(1);
 
+    /** Each seed that is a multiple of this also runs a {@link ClockSimulation}. */
+    private static final int CLOCK_SEED_INTERVAL = 4;
+
     private static final double UNEVEN_RESTORE_PROBABILITY = 0.2;
 
     private static final double OPERATIONS_PROBABILITY = 0.5;
@@ -102,7 +105,20 @@ final class Simulation {
     }
 
     static Result runSeed(long seed) {
-        return runSeed(seed, EnumSet.allOf(Fault.class), /* hasExtensions= */ true);
+        Result result = runSeed(seed, EnumSet.allOf(Fault.class), /* hasExtensions= */ true);
+        if (seed % CLOCK_SEED_INTERVAL == 0) {
+            result.counters().putAll(runClockSeed(seed));
+        }
+        return result;
+    }
+
+    static Map<String, Long> runClockSeed(long seed) {
+        var simulation = new ClockSimulation(seed);
+        try {
+            return simulation.runPhases();
+        } catch (RuntimeException | AssertionError failure) {
+            throw new SeedFailedException(seed, simulation.toString(), failure);
+        }
     }
 
     /** With fixed possibleFaults, a seed draws the same configuration after new kinds of fault have been added. */

@@ -23,6 +23,9 @@ final class VersionTracker {
     /** The oldest version of the retentions that a client has seen done, by that time. */
     private final NavigableMap<Long, Long> expiredVersions = new TreeMap<>();
 
+    /** The lowest version of the edge writes that began at each time. */
+    private final NavigableMap<Long, Long> writeVersions = new TreeMap<>();
+
     private long requestedOldestVersion;
     private LongSupplier scheduledOldestVersion = () -> 0;
 
@@ -89,6 +92,16 @@ final class VersionTracker {
     /** Returns the highest version that a client received before timeNanos. */
     long getObservedVersion(long timeNanos) {
         return getVersionBefore(observedVersions, timeNanos);
+    }
+
+    /** Returns the lowest version of an acknowledged edge write that began after timeNanos, or Long.MAX_VALUE. */
+    long findMinWriteVersion(long timeNanos) {
+        return writeVersions.tailMap(timeNanos, false).values().stream().reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /** Unlike a ban or an operation, an edge write gets a version that is committed after its start, unless blocks skip all of it. */
+    void recordEdgeWrite(long startNanos, long version) {
+        writeVersions.merge(startNanos, version, Math::min);
     }
 
     void recordWrite(String origin, long startNanos, long endNanos, long version) {

@@ -125,6 +125,34 @@ class ClockStepTest {
         assertTimes(clocks, List.of(during), restartsAgain ? 310_000 : 100);
     }
 
+    @Test
+    void countsAShortDowntimeBeforeTheVersionsOfClocksThatWereBehind() {
+        var clocks = ScriptedClocks.create(true);
+        clocks.writeEdge();
+        clocks.restartAll(Duration.ofMillis(300), ofDays(-10));
+        Write write = clocks.writeForSeconds(2);
+
+        clocks.setErrors(ZERO);
+        clocks.script.runFor(ofSeconds(2));
+
+        assertTimes(clocks, List.of(write), 100);
+    }
+
+    @Test
+    void keepsTheTimeOfTheLastVersionBeforeAStartOnClocksThatAreBehind() {
+        var clocks = ScriptedClocks.create(true);
+        List<Write> writes = new ArrayList<>();
+        for (int count = 0; count < 5; count++) {
+            writes.add(clocks.writeEdge());
+            clocks.startAllAgain(ofDays(1), ofDays(-10));
+            clocks.writeEdge();
+            clocks.setErrors(ZERO);
+            clocks.script.runFor(ofSeconds(2));
+        }
+
+        assertTimes(clocks, writes, 100);
+    }
+
     /** Samples are thinned by their age, and never across a downtime. */
     @Test
     void keepsTheResolutionOfTimesWhileAllClocksAreYearsAhead() {

@@ -44,11 +44,16 @@ final class ScriptedClocks {
 
     /** Kills all servers, and starts them after downtime with clocks that have error. */
     void restartAll(Duration downtime, Duration error) {
+        startAllAgain(downtime, error);
+        script.cluster.waitUntilReady();
+    }
+
+    /** Like {@link #restartAll}, but does not wait for the servers. */
+    void startAllAgain(Duration downtime, Duration error) {
         script.cluster.getServerIds().forEach(id -> script.getServer(id).crash());
         skippedTime = skippedTime.plus(downtime);
         setErrors(error);
         script.cluster.getServerIds().forEach(script.cluster::startServer);
-        script.cluster.waitUntilReady();
     }
 
     void restartRootLeader() {

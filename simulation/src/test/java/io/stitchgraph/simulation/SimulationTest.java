@@ -62,6 +62,8 @@ class SimulationTest {
                         "stops_in_labeling",
                         "damage_in_snapshot_write")
                 .contains("fault_relay_without_members", "fault_second_relay_fallback")
+                .contains("clock_steps", "clock_steps_before_finalization", "clock_probes_expired")
+                .contains("clock_times_checked", "clock_removals_beside_history_days")
                 .contains("uneven_restores_served", "uneven_restores_refused")
                 .containsAll(Arrays.stream(Fault.values())
                         .map(fault -> "fault_" + fault.name().toLowerCase(Locale.ROOT))

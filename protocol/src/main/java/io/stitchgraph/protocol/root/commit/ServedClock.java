@@ -71,6 +71,9 @@ final class ServedClock {
     /** The sum of the steps that this term has seen and folded, which no deletion counts. */
     private long foldedMillis;
 
+    /** Whether a clock has differed from the log before the first median of this term. */
+    private boolean hasStepped;
+
     private boolean isConfirmed;
     private boolean hasTime;
 
@@ -144,8 +147,15 @@ final class ServedClock {
             }
         } else if (!isConfirmed && Math.abs(computeStepMillis(epochMillis)) > MAX_DRIFT_MILLIS) {
             offsets = confirmedOffsets;
+            hasStepped = true;
+            if (computeStepMillis(epochMillis) < 0) {
+                // A jump may yet be put at the term's start, so no sample of this term may replace one of the last.
+                monotonicMillis = Math.max(monotonicMillis, termStartMillis + TimeSamples.RESOLUTION_MILLIS);
+                servedMillis = Math.max(servedMillis, monotonicMillis);
+            }
         }
-        if (computeStepMillis(epochMillis) > MAX_DRIFT_MILLIS) {
+        // Versions that a wrong clock has dated would lack a short downtime that counted as drift after them.
+        if (computeStepMillis(epochMillis) > (hasStepped && !isConfirmed ? 0 : MAX_DRIFT_MILLIS)) {
             addJump(epochMillis);
         }
         if (computeStepMillis(epochMillis) < -TOLERANCE_MILLIS) {
