@@ -15,7 +15,7 @@ applied range. Reporting every old record while the partition ends below the pro
 at true redeliveries. Reading the records back would need a further ACL. A partition with a refused batch is not committed until a later batch of it
 is accepted.
 
-**Cost.** One metadata request for each poll of a ban connector, and about 2 KB in each progress record, which 0.6.0 still reads. A backdated record
+**Cost.** One metadata request for each poll of a ban connector, and about 2 KB in each progress record, in a header that 0.6.0 ignores. A backdated record
 more than 100 records below the old end is still skipped.
 
 **Test.** `BanRedeliveryIT`: `keepsRetriedRecordsOutOfProgressOfRecreatedTopic`, `appliesRecordsOfRecreatedTopic`,

@@ -232,3 +232,12 @@ stitchgraph.Client("http://127.0.0.1:1").read_version(timeout_seconds=0.1)
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=60)
 
     assert "RuntimeError: a Client was used before this process was forked" in result.stderr
+
+
+def test_repeats_a_failed_read_of_changes_without_its_wait(start_stub):
+    stub = start_stub("ours", [create_error("UNAVAILABLE"), {"change_page": {"next_cursor": "a"}}])
+
+    with Client(stub.url) as client:
+        client.read_changes(wait_millis=30_000)
+
+    assert [request.read_changes.wait_millis for request in stub.requests] == [30_000, 0]

@@ -1,6 +1,7 @@
 """The attempts of one call: retries, hedges and the deadline."""
 
 import asyncio
+import copy
 import random
 
 from stitchgraph._errors import REJECTION_CODES, TRANSIENT_CODES, StitchgraphError, UnknownOutcomeError
@@ -84,10 +85,19 @@ class Call:
             attempt_deadline = min(self._deadline, now + self._max_attempt_seconds)
             self._attempts.append(stream.send_request(self._request, attempt_deadline))
             self._next_attempt_time = now + self._hedge_delay
+            self._drop_wait()
         elif not self._attempts and pool_error is not None and pool_error.code in REJECTION_CODES:
             raise StitchgraphError(pool_error.code, pool_error.message)
         else:
             self._next_attempt_time = now + _STREAM_POLL_SECONDS
+
+    def _drop_wait(self) -> None:
+        """Only the first attempt waits for events, because another whole wait would outlast the call."""
+        wait_seconds = self._request.read_changes.wait_millis / 1000
+        if wait_seconds > 0:
+            self._request = copy.deepcopy(self._request)
+            self._request.read_changes.wait_millis = 0
+            self._hedge_delay -= wait_seconds
 
     def _handle_failure(self, attempt: Attempt, error: StitchgraphError) -> None:
         self._may_be_stored |= attempt.is_sent and error.code not in REJECTION_CODES

@@ -200,12 +200,19 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return readChangePage("cursor", cursor, limit, maxWait);
     }
 
+    /** Only the first attempt waits, because another whole wait would outlast the call. */
     private CompletableFuture<ChangePage> readChangePage(String name, String value, int limit, Duration maxWait) {
-        return new AsyncStitchgraphClient(transport, settings.withWait(maxWait), allowPlaceholders)
-                .sendGet(
-                        () -> "/v1/changes?" + name + "=" + encodeParameter(value) + "&limit=" + limit + "&waitMillis="
-                                + maxWait.toMillis(),
-                        ChangePage::decode);
+        try {
+            String target = "/v1/changes?" + name + "=" + encodeParameter(value) + "&limit=" + limit + "&waitMillis=";
+            return transport.send(
+                    new HttpOperation<>(
+                            Request.createGet(target + maxWait.toMillis()),
+                            Request.createGet(target + 0),
+                            body -> ChangePage.decode(JsonObject.parse(body.bytes()))),
+                    settings.withWait(maxWait));
+        } catch (StitchgraphException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     @Override

@@ -283,10 +283,13 @@ final class Call<T> {
         activeAttempts.add(attempt);
         lastAttempt = attempt;
         attemptCount++;
+        if (attemptCount == 2 && request != null) {
+            request = operation.encodeRepeat(request);
+        }
         route.recordEndpoint(endpoint);
         HedgeDelay hedgeDelay = route.hedgeDelay();
         hedgeDelayNanos = hedgeDelay == null
-                ? transport.failoverDelayNanos + settings.waitNanos()
+                ? transport.failoverDelayNanos + (attemptCount == 1 ? settings.waitNanos() : 0)
                 : Math.min(hedgeDelay.getNanos(), settings.timeoutNanos() / 2);
         setTimer(hedgeDelayNanos, nowNanos);
         if (stream != null) {

@@ -1,6 +1,7 @@
 package io.stitchgraph.client;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestId empty for none
  * @param requiredVersion null for none
- * @param waitNanos the part of timeoutNanos for which a healthy server may hold the response
+ * @param waitNanos the part of timeoutNanos for which a healthy server may hold the first attempt's response
  * @param importId 0 for none
  * @param restoreId null, or a supplier of 0, for none
  */
@@ -34,7 +35,7 @@ record CallSettings(
     }
 
     CallSettings withWait(Duration maxWait) {
-        long nanos = Math.max(0, maxWait.toNanos());
+        long nanos = Math.max(0, Math.min(TimeUnit.NANOSECONDS.convert(maxWait), Long.MAX_VALUE - timeoutNanos));
         return new CallSettings(
                 timeoutNanos + nanos, maxAttempts, requestId, listener, requiredVersion, nanos, importId, restoreId);
     }

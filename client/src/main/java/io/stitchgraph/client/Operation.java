@@ -15,5 +15,10 @@ interface Operation<T> {
     /** Throws StitchgraphException if an argument has no encoding. */
     Request encodeRequest();
 
+    /** Returns the HTTP form for the attempts after the first, which had request. */
+    default Request encodeRepeat(Request request) {
+        return request;
+    }
+
     T decodeBody(Call.Body body);
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far the ban changes of one partition have been applied.
@@ -30,31 +31,33 @@ record BanProgress(
         return new BanProgress(0, 0, 0, new Start(0, 0, replayEndOffset), SentTimestamps.NONE);
     }
 
-    static BanProgress decode(String text) {
-        long[] numbers =
-                Arrays.stream(text.split(" ", -1)).mapToLong(Long::parseLong).toArray();
-        boolean isRelease060 = numbers.length == 3;
+    /** value and details are the results of the two encoders. Release 0.6.0 has written no details. */
+    static BanProgress decode(String value, @Nullable String details) {
+        long[] offsets = parseNumbers(value);
+        if (details == null) {
+            return new BanProgress(offsets[0], offsets[1], offsets[2], new Start(0, 0, 0), SentTimestamps.NONE);
+        }
+        long[] numbers = parseNumbers(details);
         return new BanProgress(
-                numbers[0],
-                numbers[1],
-                numbers[2],
-                isRelease060 ? new Start(0, 0, 0) : new Start(numbers[3], numbers[4], numbers[5]),
-                isRelease060
-                        ? SentTimestamps.NONE
-                        : SentTimestamps.decode(Arrays.copyOfRange(numbers, 6, numbers.length)));
+                offsets[0],
+                offsets[1],
+                offsets[2],
+                new Start(numbers[0], numbers[1], numbers[2]),
+                SentTimestamps.decode(Arrays.copyOfRange(numbers, 3, numbers.length)));
     }
 
-    /** Kafka stores this text, so later releases must be able to read it. Release 0.6.0 ignores all but three numbers. */
-    String encode() {
+    private static long[] parseNumbers(String text) {
+        return Arrays.stream(text.split(" ", -1)).mapToLong(Long::parseLong).toArray();
+    }
+
+    /** Kafka stores this text and the details, so later releases must be able to read them. */
+    String encodeValue() {
+        return appliedEndOffset + " " + sentEndOffset + " " + basedOnVersion;
+    }
+
+    String encodeDetails() {
         return LongStream.concat(
-                        LongStream.of(
-                                appliedEndOffset,
-                                sentEndOffset,
-                                basedOnVersion,
-                                start.offset(),
-                                start.version(),
-                                start.replayEndOffset()),
-                        timestamps.encode())
+                        LongStream.of(start.offset(), start.version(), start.replayEndOffset()), timestamps.encode())
                 .mapToObj(Long::toString)
                 .collect(Collectors.joining(" "));
     }

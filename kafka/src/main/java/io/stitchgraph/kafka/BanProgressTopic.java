@@ -1,5 +1,7 @@
 package io.stitchgraph.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -27,6 +30,7 @@ import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -42,6 +46,7 @@ final class BanProgressTopic implements AutoCloseable {
     /** A reader waits this long for the open transaction of a killed task. */
     private static final int TRANSACTION_TIMEOUT_MILLIS = 10_000;
 
+    private static final String DETAILS_HEADER = "details";
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
 
@@ -72,7 +77,9 @@ final class BanProgressTopic implements AutoCloseable {
         /** Returns once newProgress is durable. */
         void writeProgress(BanProgress newProgress) {
             producer.beginTransaction();
-            producer.send(new ProducerRecord<>(partition.topic(), partition.partition(), key, newProgress.encode()));
+            var record = new ProducerRecord<>(partition.topic(), partition.partition(), key, newProgress.encodeValue());
+            record.headers().add(DETAILS_HEADER, newProgress.encodeDetails().getBytes(UTF_8));
+            producer.send(record);
             producer.commitTransaction();
             progress = newProgress;
         }
@@ -88,7 +95,7 @@ final class BanProgressTopic implements AutoCloseable {
     private final TopicPartition partition;
     private final Admin admin;
     private final KafkaConsumer<String, String> consumer;
-    private final Map<String, String> valuesByKey = new HashMap<>();
+    private final Map<String, ConsumerRecord<String, String>> recordsByKey = new HashMap<>();
     private @Nullable Uuid checkedTopicId;
 
     BanProgressTopic(SinkConfig config) {
@@ -117,13 +124,11 @@ final class BanProgressTopic implements AutoCloseable {
         try {
             producer.initTransactions();
             readToEnd();
-            String value = valuesByKey.get(key);
+            ConsumerRecord<String, String> record = recordsByKey.get(key);
             return new Lease(
                     producer,
                     key,
-                    value == null
-                            ? BanProgress.createInitial(findSentEndOffset(sourceSuffix))
-                            : BanProgress.decode(value));
+                    record == null ? BanProgress.createInitial(findSentEndOffset(sourceSuffix)) : decodeRecord(record));
         } catch (RuntimeException e) {
             producer.close(Duration.ZERO);
             throw e;
@@ -137,14 +142,18 @@ final class BanProgressTopic implements AutoCloseable {
         }
     }
 
+    private static BanProgress decodeRecord(ConsumerRecord<String, String> record) {
+        Header details = record.headers().lastHeader(DETAILS_HEADER);
+        return BanProgress.decode(record.value(), details == null ? null : new String(details.value(), UTF_8));
+    }
+
     /** Returns how far this connector has sent a source partition to any cluster. */
     private long findSentEndOffset(String sourceSuffix) {
         Pattern keyPattern = Pattern.compile(Pattern.quote(connectorName) + "/[^/]+" + Pattern.quote(sourceSuffix));
-        return valuesByKey.entrySet().stream()
-                .filter(entry -> entry.getKey() != null
-                        && entry.getValue() != null
-                        && keyPattern.matcher(entry.getKey()).matches())
-                .mapToLong(entry -> BanProgress.decode(entry.getValue()).sentEndOffset())
+        return recordsByKey.values().stream()
+                .filter(record ->
+                        keyPattern.matcher(String.valueOf(record.key())).matches())
+                .mapToLong(record -> decodeRecord(record).sentEndOffset())
                 .max()
                 .orElse(0);
     }
@@ -206,7 +215,9 @@ final class BanProgressTopic implements AutoCloseable {
                 throw new TimeoutException(
                         "could not read " + partition + " up to offset=" + endOffset + " in " + READ_TIMEOUT);
             }
-            consumer.poll(POLL_TIMEOUT).forEach(record -> valuesByKey.put(record.key(), record.value()));
+            consumer.poll(POLL_TIMEOUT)
+                    .forEach(record -> recordsByKey.compute(
+                            record.key(), (key, earlier) -> record.value() == null ? null : record));
         }
     }
 

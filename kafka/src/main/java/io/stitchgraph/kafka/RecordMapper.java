@@ -11,6 +11,7 @@ import io.stitchgraph.mapping.KeyColumn;
 import io.stitchgraph.mapping.KeySpelling;
 import io.stitchgraph.mapping.Link;
 import io.stitchgraph.mapping.RowLinker;
+import io.stitchgraph.mapping.TypeCells;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -114,7 +115,7 @@ final class RecordMapper {
         if (typeError != null) {
             throw new DataException("the field '" + typeField + "' " + typeError);
         }
-        String rowType = typeCell.isEmpty() ? defaultType : typeCell;
+        String rowType = TypeCells.isMissing(typeCell) ? defaultType : typeCell;
         if (!skipsMissingCells) {
             edgeConsumer.accept(new Edge(createValidKey(0, cells), createValidKey(1, cells), rowType));
             return;

@@ -273,7 +273,7 @@ class BanRedeliveryIT {
         try (var progressTopic = new BanProgressTopic(new SinkConfig(properties));
                 var lease = progressTopic.acquireLease(
                         new TopicPartition(topic, 0), progressTopic.readTopicId(topic), "earlier")) {
-            lease.writeProgress(BanProgress.decode("3 3 7"));
+            lease.writeProgress(BanProgress.decode("3 3 7", null));
         }
         writeDecision("a", true);
         writeDecision("c", true);
@@ -416,7 +416,7 @@ class BanRedeliveryIT {
         try (var progressTopic = new BanProgressTopic(new SinkConfig(properties));
                 var lease = progressTopic.acquireLease(
                         new TopicPartition(topic, 0), progressTopic.readTopicId(topic), binding.getClusterId())) {
-            lease.writeProgress(BanProgress.decode("0 " + endOffset + " " + basedOnVersion));
+            lease.writeProgress(BanProgress.decode("0 " + endOffset + " " + basedOnVersion, null));
         }
     }
 

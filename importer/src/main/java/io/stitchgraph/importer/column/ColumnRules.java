@@ -76,8 +76,10 @@ public final class ColumnRules {
         }
         for (String segment : StringUtils.split(path, '/')) {
             String value = StringUtils.substringAfter(segment, '=');
-            if (Boolean.FALSE.equals(BooleanCells.parseBanState(value))
-                    && (value.length() > 3 || ColumnNames.isBannedName(StringUtils.substringBefore(segment, '=')))) {
+            Boolean state = BooleanCells.parseBanState(value);
+            if (!value.isEmpty() && ColumnNames.isBannedName(StringUtils.substringBefore(segment, '='))
+                    ? !Boolean.TRUE.equals(state)
+                    : Boolean.FALSE.equals(state) && value.length() > 3) {
                 throw table.createError("the directory " + segment + " may say that its nodes are not banned; pass only"
                         + " the directories of banned nodes, or --banned-column '' to ban these too");
             }

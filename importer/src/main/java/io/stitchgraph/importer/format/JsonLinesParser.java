@@ -141,6 +141,9 @@ public final class JsonLinesParser {
                 Field.TIME));
         fieldsByName.put("afterversion", Field.AFTER_VERSION);
         fieldsByName.put(getName(Field.TYPE).toLowerCase(Locale.ROOT), Field.TYPE);
+        if (options.typeColumn == null && options.type == null) {
+            fieldsByName.putAll(Map.of("edge_type", Field.TYPE, "edgetype", Field.TYPE));
+        }
         fieldsByName.put(getName(Field.SOURCE).toLowerCase(Locale.ROOT), Field.SOURCE);
         fieldsByName.put(getName(Field.TARGET).toLowerCase(Locale.ROOT), Field.TARGET);
     }
@@ -266,7 +269,8 @@ public final class JsonLinesParser {
                 fieldCount++;
                 if (field != null) {
                     if (tokens.put(field, token) != null) {
-                        return "the field '" + name + "' appears twice";
+                        return "the field '" + name + "' appears twice"
+                                + (field == Field.TYPE ? ", or beside another type; pass --type-column" : "");
                     }
                     texts.put(field, readValueText(json));
                 }

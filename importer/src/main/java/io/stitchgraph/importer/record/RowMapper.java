@@ -15,6 +15,7 @@ import io.stitchgraph.mapping.BooleanCells;
 import io.stitchgraph.mapping.ChangeEvents;
 import io.stitchgraph.mapping.KeyColumn;
 import io.stitchgraph.mapping.RowLinker;
+import io.stitchgraph.mapping.TypeCells;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -180,6 +181,6 @@ public final class RowMapper {
             return target.edgeType();
         }
         String type = mapping.valueIndex() == ColumnMapping.NONE ? "" : row.getField(mapping.valueIndex());
-        return type.isEmpty() ? options.type : type;
+        return TypeCells.isMissing(type) ? options.type : type;
     }
 }
