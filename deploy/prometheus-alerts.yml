@@ -106,6 +106,13 @@ groups:
         annotations:
           summary: "Reports keep reaching the root after its window has passed, so their writes are repeated."
 
+      # increase() extrapolates, so one abort can count as slightly more than 1.
+      - alert: StitchgraphSwitchesAborted
+        expr: sum by (job) (increase(stitchgraph_aborted_switches_total[10m])) > 1.5
+        labels: { severity: warning }
+        annotations:
+          summary: "Removals or bulk loads have paused all writes repeatedly without becoming visible."
+
       - alert: StitchgraphFrequentElections
         expr: min_over_time(increase(stitchgraph_elections_total[5m])[15m:5m]) > 0
         for: 15m

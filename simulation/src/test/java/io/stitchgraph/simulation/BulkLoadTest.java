@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Components.NodeState;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.message.CallRequest;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
@@ -511,9 +513,19 @@ class BulkLoadTest {
     @Test
     void abortsPauseThatSlowServerOutlasts() {
         writeInBackground(step -> List.of(createEdge("node:" + step, "live:" + step)), Duration.ofMillis(20));
-        scripted.cluster
-                .getServerIds()
-                .forEach(id -> scripted.cluster.getNetwork().setServerDelay(id, Duration.ofMillis(10)));
+        // A pause allows for the measured rounds, so the servers become slow only at its start.
+        scripted.cluster.getNetwork().setFilter((_, _, frame) -> {
+            if (ScriptedRemovals.containsMessage(
+                    frame,
+                    message -> message instanceof CallRequest call
+                            && call.groupRequest() instanceof StageRequest.Pause pause
+                            && pause.timeoutMillis() > 0)) {
+                scripted.cluster
+                        .getServerIds()
+                        .forEach(id -> scripted.cluster.getNetwork().setServerDelay(id, Duration.ofMillis(10)));
+            }
+            return true;
+        });
         loadEdges(drawEdges(4, 500, 500));
         stopWrites();
 

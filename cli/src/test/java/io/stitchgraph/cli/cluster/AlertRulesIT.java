@@ -47,6 +47,7 @@ class AlertRulesIT {
             Map.entry("ChecksSlow", createSlowSeries("edges")),
             createCase("ReplicaLagging", "stitchgraph_replica_version_lag{", "100x60 20000x60"),
             createCase("ReportsExpiring", "stitchgraph_expired_reports_total{", "0x120 0+1x120"),
+            createCase("SwitchesAborted", "stitchgraph_aborted_switches_total{", "0x50 1x10 1+1x60"),
             createCase("FrequentElections", "stitchgraph_elections_total{", "3x60 3+1x60"),
             createCase("DiskLow", "stitchgraph_disk_limit_percent{", "75x60 85x60"),
             createCase("MemoryLow", "stitchgraph_memory_limit_percent{", "75x60 85x60"),

@@ -54,6 +54,9 @@ import org.jspecify.annotations.Nullable;
 final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
     private static final Phase PLANNING = new Phase("finding the parts", 0, 0.95);
 
+    /** The attempt after one that ends for this reason uses the full planner. */
+    private static final String TOO_LARGE_REASON = "new writes have made its parts too large for a local search";
+
     /** One operation of the switch. */
     private record Member(long operationId, long requestVersion, RemovalDefinition definition) {
         List<byte[]> listNodes() {
@@ -187,12 +190,12 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
         RemovalDefinition first = members.getFirst().definition();
         var removals = new RemovalSet(
                 members.stream().map(member -> member.definition().rule()).toList(), first.removesIsolatedNodes());
-        if (first.isListing()) {
+        if (first.isListing() && !record.error().equals(TOO_LARGE_REASON)) {
             Runnable onTooLarge = () -> {
                 if (reservation == null) {
                     startFullPlanner(version, removals);
                 } else {
-                    listener.retry("new writes have made its parts too large for a local search");
+                    listener.retry(TOO_LARGE_REASON);
                 }
             };
             startPlanner(
@@ -230,7 +233,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
         }
     }
 
-    /** A local plan is short, and each of its rounds reads the same nodes again. So it is staged as it is, and the next round is the paused one. */
+    /** A local plan is short, and each of its rounds reads the same nodes again. So it is staged as it is, and the next round can be the paused one. */
     private void stageRemoval(StageCalls.Reservation reserved, long plannedVersion, RemovalSet removals) {
         reservation = reserved;
         var append = new StageRequest.AppendRules(
@@ -269,7 +272,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
                     Collections.nCopies(round.chunkCounts().length, List.of()));
             attempt.switchLabels(createSwitch(StageRequest.Switch.ANY_VERSION, unchanged), this);
         } else {
-            attempt.runPausedRound(this);
+            attempt.switchStagedPlan(this);
         }
     }
 
@@ -333,7 +336,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
         if (member.operationId() == record.id()) {
             listener.fail(reason);
         } else {
-            gateway.getStageCalls().resumeReports(requireNonNull(reservation).stageId());
+            attempt.resumeWrites();
             attempt.callRoot(
                     new OperationChange.Fail(member.operationId(), reason),
                     _ -> listener.retry("a removal that was to share its version has failed"));

@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +50,21 @@ public final class StagingAttempt {
     /** A part of an attempt, with the shares of its time at which it begins and ends. */
     public record Phase(String description, double startFraction, double endFraction) {
         static final Phase CATCHING_UP = new Phase("catching up with writes", 0.95, 0.95);
+        static final Phase CATCHING_UP_SLOWLY = new Phase(
+                "catching up with writes, in rounds of over %d ms".formatted(SwitchPolicy.NORMAL_TIMEOUT_MILLIS),
+                0.95,
+                0.95);
+        static final Phase WAITING = new Phase(
+                "waiting for fewer writes or faster servers, because a round of catching up takes over %d ms"
+                        .formatted(SwitchPolicy.MAX_ROUND_MILLIS),
+                0.95,
+                0.95);
+        static final Phase RECOVERING = new Phase("waiting after an aborted pause of the writes", 0.95, 0.95);
         static final Phase SWITCHING = new Phase("switching", 0.99, 0.99);
+        static final Phase SWITCHING_SLOWLY = new Phase(
+                "switching, with writes paused for over %d ms".formatted(SwitchPolicy.NORMAL_TIMEOUT_MILLIS),
+                0.99,
+                0.99);
     }
 
     /** The part that differs between operations. */
@@ -72,7 +87,10 @@ public final class StagingAttempt {
     private final int[] awaitedChunkCounts;
     private Phase phase;
     private long phaseStartNanos;
+    private long reservationStartNanos;
     private long stageId;
+    private @Nullable WritePause pause;
+    private boolean isPausedRoundRunning;
     private boolean isClosed;
 
     /** phaseProgress returns a fraction from 0 to 1. */
@@ -105,8 +123,9 @@ public final class StagingAttempt {
     public void close() {
         isClosed = true;
         progressTask.close();
-        if (phase.equals(Phase.SWITCHING)) {
-            calls.resumeReports(stageId);
+        resumeWrites();
+        if (isPausedRoundRunning) {
+            context.addCount(Counter.ABORTED_SWITCHES, 1);
         }
     }
 
@@ -166,6 +185,7 @@ public final class StagingAttempt {
     }
 
     public void reserveLabels(int[] labelCounts, Consumer<StageCalls.Reservation> next) {
+        reservationStartNanos = context.getNanoTime();
         calls.reserveLabels(
                 record, record.attempt().number(), labelCounts, this::isClosed, createCallback(reservation -> {
                     stageId = reservation.stageId();
@@ -187,23 +207,9 @@ public final class StagingAttempt {
                 next);
     }
 
-    /** Runs rounds until the switch. A round's duration includes the wait for its chunks, because the next round has the changes of both. */
+    /** Runs rounds until the switch. */
     public void catchUp(Rounds rounds) {
-        enterPhase(Phase.CATCHING_UP);
-        long startNanos = context.getNanoTime();
-        Runnable continueRounds = () -> {
-            if (policy.recordRound(context.getNanoTime() - startNanos)) {
-                runPausedRound(rounds);
-            } else {
-                catchUp(rounds);
-            }
-        };
-        calls.pauseReports(
-                stageId,
-                0,
-                this::isClosed,
-                createCallback(current ->
-                        rounds.runRound(current.version(), chunkCounts -> awaitChunks(chunkCounts, continueRounds))));
+        runRound(Phase.CATCHING_UP, rounds);
     }
 
     public <T> void callEachShard(BiConsumer<Integer, Callback<T>> call, Runnable next) {
@@ -225,17 +231,16 @@ public final class StagingAttempt {
         runLater(RETRY_NANOS, task);
     }
 
-    /** Pauses the writes for one round and switches. If the pause ends first, it continues with {@link #catchUp}. */
-    public void runPausedRound(Rounds rounds) {
-        enterPhase(Phase.SWITCHING);
-        calls.pauseReports(
-                stageId,
-                policy.startPause(),
-                this::isClosed,
-                createCallback(pause -> rounds.runPausedRound(
-                        pause.version(),
-                        Arrays.stream(pause.rankedLabels()).boxed().toList(),
-                        request -> switchLabels(request, rounds))));
+    /**
+     * Like {@link #catchUp}, for rounds whose length does not follow the writes. It pauses at once if the steps since {@link
+     * #reserveLabels}, which must include such a round, were fast.
+     */
+    public void switchStagedPlan(Rounds rounds) {
+        if (policy.recordStaging(context.getNanoTime() - reservationStartNanos)) {
+            runPausedRound(rounds);
+        } else {
+            catchUp(rounds);
+        }
     }
 
     /** Sends request. If it has no effect, it continues with {@link #catchUp}. */
@@ -246,13 +251,60 @@ public final class StagingAttempt {
                             .formatted(context.settings().heavyThreshold()));
             return;
         }
+        long roundNanos = pause == null ? 0 : pause.getElapsedNanos();
+        if (pause != null) {
+            pause.stopRenewing();
+        }
+        isPausedRoundRunning = false;
         calls.switchLabels(request, this::isClosed, createCallback(newVersion -> {
-            enterPhase(Phase.CATCHING_UP);
+            pause = null;
             if (newVersion.isEmpty()) {
                 context.addCount(Counter.ABORTED_SWITCHES, 1);
-                runLater(policy.recordAbort(), () -> catchUp(rounds));
+                enterPhase(Phase.RECOVERING);
+                runLater(policy.recordAbort(roundNanos), () -> catchUp(rounds));
             }
         }));
+    }
+
+    /** Ends the current pause, if any. The attempt must end afterwards. */
+    public void resumeWrites() {
+        if (pause != null) {
+            pause.resumeWrites();
+        }
+    }
+
+    /** A round's duration includes the wait for its chunks, because the next round has the changes of both. */
+    private void runRound(Phase roundPhase, Rounds rounds) {
+        enterPhase(roundPhase);
+        long startNanos = context.getNanoTime();
+        Runnable continueRounds = () -> {
+            switch (policy.recordRound(context.getNanoTime() - startNanos)) {
+                case PAUSE -> runPausedRound(rounds);
+                case CATCH_UP -> runRound(Phase.CATCHING_UP, rounds);
+                case CONFIRM_SLOW_ROUND -> runRound(Phase.CATCHING_UP_SLOWLY, rounds);
+                case WAIT -> runRound(Phase.WAITING, rounds);
+            }
+        };
+        calls.pauseReports(
+                stageId,
+                0,
+                this::isClosed,
+                createCallback(current ->
+                        rounds.runRound(current.version(), chunkCounts -> awaitChunks(chunkCounts, continueRounds))));
+    }
+
+    /** Pauses the writes for one round and switches. If the pause ends first, it continues with {@link #catchUp}. */
+    private void runPausedRound(Rounds rounds) {
+        int timeoutMillis = policy.startPause();
+        enterPhase(timeoutMillis > SwitchPolicy.NORMAL_TIMEOUT_MILLIS ? Phase.SWITCHING_SLOWLY : Phase.SWITCHING);
+        isPausedRoundRunning = true;
+        pause = new WritePause(context, calls, stageId, timeoutMillis);
+        pause.startPause(
+                this::isClosed,
+                createCallback(paused -> rounds.runPausedRound(
+                        paused.version(),
+                        Arrays.stream(paused.rankedLabels()).boxed().toList(),
+                        request -> switchLabels(request, rounds))));
     }
 
     private void reportProgress() {

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.removal.local;
 
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
@@ -26,6 +28,17 @@ public final class LocalRemoval implements RemovalPlanner {
     /** An estimate of the heap that the search needs for a node. */
     private static final int KNOWN_NODE_BYTES = 256;
 
+    /** Each round reads the edges of the closed parts again, so 8 MiB, or about 300,000 entries, bound the work in a pause. */
+    private static final BoundedReader.Limits READ_LIMITS =
+            new BoundedReader.Limits(8 << 20, 4096, 10_000 * MILLISECOND);
+
+    private static final BoundedReader.Limits ROUND_READ_LIMITS = new BoundedReader.Limits(
+            2 * READ_LIMITS.maxEdgeBytes(), 2 * READ_LIMITS.maxRoundCount(), 2 * READ_LIMITS.maxNanos());
+
+    /** A count keeps no edge, and no round repeats it. */
+    private static final BoundedReader.Limits COUNT_LIMITS =
+            new BoundedReader.Limits(Long.MAX_VALUE, READ_LIMITS.maxRoundCount(), READ_LIMITS.maxNanos());
+
     private static final int MAX_INLINE_BYTES = 256 << 10;
     private static final long READ_TIMEOUT_MILLIS = 60_000;
 
@@ -50,7 +63,7 @@ public final class LocalRemoval implements RemovalPlanner {
      * @param removals each rule must list edges or nodes
      * @param attemptNumber a later attempt reserves more spare labels
      * @param onTooLarge replaces a call's result if the removal needs the full planner. A round has twice the limits of the
-     *     first plan, so the attempt after one that fails there finds that out before it reserves.
+     *     first plan, so that a few writes do not end the attempt.
      * @param onFailure replaces a call's result if the attempt cannot go on
      */
     public LocalRemoval(
@@ -79,11 +92,11 @@ public final class LocalRemoval implements RemovalPlanner {
                 .toList();
     }
 
-    /** A count keeps no node, so it has no limit. */
     @Override
     public void countEdges(long version, Consumer<long[]> next) {
         this.<long[]>readGraph(
                 version,
+                COUNT_LIMITS,
                 (reader, onDone) -> PendingCalls.runStep(
                         pending -> matches.findEnds(reader, Long.MAX_VALUE, pending, _ -> {}),
                         () -> onDone.accept(matches.countByRule())),
@@ -92,7 +105,7 @@ public final class LocalRemoval implements RemovalPlanner {
 
     @Override
     public void planRemoval(long version, Consumer<int[]> next) {
-        findPlan(version, limits, plan -> {
+        findPlan(version, limits, READ_LIMITS, plan -> {
             labelCounts = SplitStager.countLabels(plan, context.partitioner(), attemptNumber);
             next.accept(labelCounts);
         });
@@ -106,7 +119,7 @@ public final class LocalRemoval implements RemovalPlanner {
         }
         SplitStager current = stager;
         var roundLimits = new SplitSearch.Limits(2 * limits.maxKnownNodeCount(), 2 * limits.maxChangeCount());
-        findPlan(version, roundLimits, plan -> {
+        findPlan(version, roundLimits, ROUND_READ_LIMITS, plan -> {
             SplitStager.Result staged = current.stagePlan(plan);
             if (staged == null) {
                 onFailure.accept("new writes have used up its spare labels");
@@ -136,16 +149,30 @@ public final class LocalRemoval implements RemovalPlanner {
         isClosed = true;
     }
 
-    private void findPlan(long version, SplitSearch.Limits planLimits, Consumer<SplitPlan> next) {
-        this.<Optional<SplitPlan>>readGraph(
-                version,
-                (reader, onDone) ->
-                        search.findPlan(reader, planLimits, plan -> onDone.accept(Optional.ofNullable(plan))),
-                plan -> plan.ifPresentOrElse(next, onTooLarge));
+    private void findPlan(
+            long version, SplitSearch.Limits planLimits, BoundedReader.Limits readLimits, Consumer<SplitPlan> next) {
+        this.<SplitPlan>readGraph(
+                version, readLimits, (reader, onDone) -> search.findPlan(reader, planLimits, onDone), next);
     }
 
-    private <T> void readGraph(long version, BiConsumer<GraphReader, Consumer<T>> body, Consumer<T> next) {
-        gateway.getSearches().readGraph(version, READ_TIMEOUT_MILLIS, body, createCallback(next));
+    /** Runs onTooLarge instead of next if body passes null, or exceeds readLimits. */
+    private <T> void readGraph(
+            long version,
+            BoundedReader.Limits readLimits,
+            BiConsumer<GraphReader, Consumer<@Nullable T>> body,
+            Consumer<T> next) {
+        gateway.getSearches()
+                .<Optional<T>>readGraph(
+                        version,
+                        READ_TIMEOUT_MILLIS,
+                        (reader, onDone) -> body.accept(
+                                new BoundedReader(
+                                        reader,
+                                        readLimits,
+                                        context::getNanoTime,
+                                        () -> onDone.accept(Optional.empty())),
+                                result -> onDone.accept(Optional.ofNullable(result))),
+                        createCallback(result -> result.ifPresentOrElse(next, onTooLarge)));
     }
 
     /** Chunks in a shard's log take a commit and a file, which stays in every checkpoint. So a few go with the switch. */

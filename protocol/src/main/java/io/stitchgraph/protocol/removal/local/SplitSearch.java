@@ -37,6 +37,8 @@ final class SplitSearch {
     private final MatchingEdges matches;
     private final boolean removesIsolatedNodes;
     private final KnownGraph graph = new KnownGraph();
+    private @Nullable PrefetchingReader previousReader;
+    private boolean hasPlanned;
 
     SplitSearch(MatchingEdges matches, boolean removesIsolatedNodes) {
         this.matches = matches;
@@ -46,7 +48,18 @@ final class SplitSearch {
     /** Passes the plan for the version of reader, or null if it exceeds limits. Calls must not overlap. */
     void findPlan(GraphReader reader, Limits limits, Consumer<@Nullable SplitPlan> callback) {
         graph.startVersion();
-        new Pass(reader, limits, callback).findEnds();
+        var current = new PrefetchingReader(reader);
+        PrefetchingReader previous = previousReader;
+        // The first plan also reads the part that stays open, which no later one repeats.
+        previousReader = hasPlanned ? current : null;
+        hasPlanned = true;
+        PendingCalls.runStep(
+                pending -> {
+                    if (previous != null) {
+                        current.prefetchReads(previous, pending);
+                    }
+                },
+                new Pass(current, limits, callback)::findEnds);
     }
 
     /** The work for one version. */

@@ -19,6 +19,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SplitSearchTest {
     private static final SplitSearch.Limits LIMITS = new SplitSearch.Limits(100_000, 10_000);
@@ -111,6 +113,53 @@ class SplitSearchTest {
                 .isNull();
         assertThat(findPlan(bridgeSearch.get(), new SplitSearch.Limits(1000, 1000)))
                 .isNotNull();
+    }
+
+    /** The two rounds are a lookup and its summary, and the reads of edges run beside them. */
+    @Test
+    void repeatsUnchangedPlanInTwoRounds() {
+        addRandomComponent("giant:", 2000);
+        addRandomComponent("ring:", 50);
+        IntStream.range(0, 500).forEach(index -> graph.addEdge("ring:7", "leaf:" + index));
+        graph.addEdge("ring:0", "bridge");
+        graph.addEdge("bridge", "giant:0");
+        graph.bannedKeys.add("ring:3");
+        SplitSearch search = createSearch(List.of(), List.of("bridge"), false);
+        findPlan(search, LIMITS);
+        findPlan(search, LIMITS);
+        graph.addEdge("payer", "giant:5");
+
+        checkPlan(requireNonNull(findPlan(search, LIMITS)), List.of(), List.of("bridge"), false);
+        assertThat(graph.roundCount).isEqualTo(2);
+    }
+
+    /** A round takes 10 ns. Each chain needs about 100 rounds and 2,000 bytes. */
+    @ParameterizedTest
+    @CsvSource({
+        "100000, 1000, 100000, false",
+        "1000, 1000, 100000, true",
+        "100000, 50, 100000, true",
+        "100000, 1000, 500, true"
+    })
+    void endsReadsBeyondTheirLimits(long maxEdgeBytes, int maxRoundCount, long maxNanos, boolean isExceeded) {
+        for (int index = 1; index < 100; index++) {
+            graph.addEdge("left:" + index, "left:" + (index - 1));
+            graph.addEdge("right:" + index, "right:" + (index - 1));
+        }
+        graph.addEdge("left:0", "right:0");
+        graph.commitVersion();
+        List<String> outcomes = new ArrayList<>();
+        var reader = new BoundedReader(
+                graph,
+                new BoundedReader.Limits(maxEdgeBytes, maxRoundCount, maxNanos),
+                () -> graph.roundCount * 10L,
+                () -> outcomes.add("exceeded"));
+
+        createSearch(List.of(new TextEdge("left:0", "right:0")), List.of(), false)
+                .findPlan(reader, LIMITS, _ -> outcomes.add("planned"));
+        graph.answerReads(random);
+
+        assertThat(outcomes).containsExactly(isExceeded ? "exceeded" : "planned");
     }
 
     private void addRandomComponent(String prefix, int size) {
