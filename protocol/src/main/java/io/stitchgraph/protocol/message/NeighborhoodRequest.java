@@ -13,6 +13,9 @@ import java.util.List;
  */
 public record NeighborhoodRequest(long version, ReadPriority priority, boolean isShipped, Bytes requests)
         implements GroupRequest {
+    /** A response ends after the node with which it reaches this size. */
+    public static final int MAX_RESPONSE_BYTES = 256 << 10;
+
     private static final List<ReadPriority> PRIORITIES = List.of(ReadPriority.values());
 
     static NeighborhoodRequest decode(ByteReader reader) {

@@ -23,7 +23,9 @@ import io.stitchgraph.replication.Replica;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -83,12 +85,16 @@ public final class Dispatcher implements GroupCaller {
     private final HedgePolicy hedges = new HedgePolicy();
     private final ReplicaSelector selector;
     private final CoalescingTask retryTask;
+    private final ResponseWindow bulkWindow;
+    private final Map<GroupRequest.Scan.Kind, ResponseWindow.ItemSize> itemSizes =
+            new EnumMap<>(GroupRequest.Scan.Kind.class);
     private long nextCallNumber;
 
     public Dispatcher(ServerContext context) {
         this.context = context;
         selector = new ReplicaSelector(context);
         retryTask = new CoalescingTask(context, this::retryDueCalls);
+        bulkWindow = new ResponseWindow(context, this, Long.MAX_VALUE);
         nextCallNumber = context.platform().random().nextLong();
         context.view()
                 .addLeaderListener(groupId -> retryNow(pending -> pending.isForLeader
@@ -104,6 +110,16 @@ public final class Dispatcher implements GroupCaller {
         sendAttempt(
                 pending,
                 pending.isForLeader ? context.view().getLeader(groupId) : selector.chooseFirstReplica(groupId));
+    }
+
+    /** Returns the window of listings, exports and large searches. */
+    public ResponseWindow getBulkWindow() {
+        return bulkWindow;
+    }
+
+    /** Returns the size of the items in the last scans of kind. */
+    public ResponseWindow.ItemSize getItemSize(GroupRequest.Scan.Kind kind) {
+        return itemSizes.computeIfAbsent(kind, _ -> new ResponseWindow.ItemSize());
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.gateway.listing;
 import io.stitchgraph.protocol.gateway.call.BulkQueue;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.call.ResponseWindow;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
@@ -25,10 +26,15 @@ record ScanSlice(
 
     @Override
     public long start(Runnable onEnd) {
-        services.dispatcher().startCall(shardId, scan, Call.createFor(request, response -> {
-            onEnd.run();
-            onResponse.accept(response);
-        }));
+        ResponseWindow.ItemSize itemSize = services.dispatcher().getItemSize(scan.kind());
+        services.dispatcher()
+                .getBulkWindow()
+                .startCall(
+                        shardId, scan, () -> itemSize.estimateBytes(scan.limit()), Call.createFor(request, response -> {
+                            itemSize.addSample(response.payload().length(), scan.limit());
+                            onEnd.run();
+                            onResponse.accept(response);
+                        }));
         int scanCount =
                 Math.max(1, services.context().view().getPlacement().servers().size() / SERVERS_PER_SCAN);
         return 1L + expectedCount / (scan.listsMembers() ? MEMBERS_PER_COST : OTHER_ITEMS_PER_COST) / scanCount;

@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Dispatcher;
 import io.stitchgraph.protocol.gateway.call.ItemBatch;
+import io.stitchgraph.protocol.gateway.call.ResponseWindow;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.NeighborhoodRequest;
@@ -15,12 +16,17 @@ import io.stitchgraph.storage.edge.Neighborhood;
 import io.stitchgraph.storage.edge.ReadPriority;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Combines the neighborhood reads of one loop iteration into one call for each shard and version. Owned by the event loop. */
 final class NeighborhoodReads {
     private static final int MAX_BATCH_ITEMS = 512;
+
+    /** A payment waits for its small search, so a longer delay is an overload. */
+    private static final long MAX_URGENT_WAIT_NANOS = 500 * ServerContext.MILLISECOND;
 
     /** Receives results. index is the one given with the read. */
     interface Listener extends ItemBatch.Owner {
@@ -46,8 +52,18 @@ final class NeighborhoodReads {
         void sendUnansweredItems() {
             int offset = offsets.getInt(answeredCount);
             var unanswered = new Bytes(requests.getArray(), offset, requests.getLength() - offset);
-            dispatcher.startCall(
-                    shardId, new NeighborhoodRequest(version, priority, versions.isShipped(version), unanswered), this);
+            (priority == ReadPriority.URGENT ? urgentWindow : dispatcher.getBulkWindow())
+                    .startCall(
+                            shardId,
+                            new NeighborhoodRequest(version, priority, versions.isShipped(version), unanswered),
+                            this::estimateResponseBytes,
+                            this);
+        }
+
+        private long estimateResponseBytes() {
+            return Math.min(
+                    getItemSize(priority).estimateBytes(owners.size() - answeredCount),
+                    NeighborhoodRequest.MAX_RESPONSE_BYTES);
         }
 
         @Override
@@ -65,6 +81,7 @@ final class NeighborhoodReads {
                 handleFailure(ErrorCode.UNAVAILABLE, reader.readString());
                 return;
             }
+            int firstIndex = answeredCount;
             for (; reader.hasRemaining(); answeredCount++) {
                 Neighborhood neighborhood = Neighborhood.decode(reader);
                 Listener listener = owners.get(answeredCount);
@@ -74,6 +91,7 @@ final class NeighborhoodReads {
                     listener.handleNeighborhood(indexes.getInt(answeredCount), neighborhood.copy());
                 }
             }
+            getItemSize(priority).addSample(response.payload().length(), answeredCount - firstIndex);
             if (answeredCount < owners.size() && !isAbandoned()) {
                 sendUnansweredItems();
             }
@@ -84,6 +102,8 @@ final class NeighborhoodReads {
     private final Dispatcher dispatcher;
     private final EdgeVersions versions;
     private final ReadWindow window;
+    private final ResponseWindow urgentWindow;
+    private final Map<ReadPriority, ResponseWindow.ItemSize> itemSizes = new EnumMap<>(ReadPriority.class);
     private final CoalescingTask flush;
     private final List<List<Batch>> unsentBatchesByShard;
     private final IntArrayList unsentShardIds = new IntArrayList();
@@ -93,6 +113,7 @@ final class NeighborhoodReads {
         this.versions = versions;
         this.context = context;
         this.dispatcher = dispatcher;
+        urgentWindow = new ResponseWindow(context, dispatcher, MAX_URGENT_WAIT_NANOS);
         flush = new CoalescingTask(context, this::sendBatches);
         unsentBatchesByShard = Stream.<List<Batch>>generate(ArrayList::new)
                 .limit(context.settings().shardCount())
@@ -121,6 +142,10 @@ final class NeighborhoodReads {
         }
         batches.add(new Batch(shardId, version, priority));
         return batches.getLast();
+    }
+
+    private ResponseWindow.ItemSize getItemSize(ReadPriority priority) {
+        return itemSizes.computeIfAbsent(priority, _ -> new ResponseWindow.ItemSize());
     }
 
     private void sendBatches() {

@@ -48,8 +48,6 @@ public final class ShardScanner {
     /** Large searches can queue for long, and must leave capacity for listings and small searches. */
     private static final int MAX_SCANS_BEFORE_LOW_PRIORITY = MAX_RUNNING_SCANS / 2;
 
-    private static final int MAX_NEIGHBORHOOD_BYTES = 256 << 10;
-
     private final ServerContext context;
     private final ShardReader reader;
     private final DeltaFollower follower;
@@ -133,7 +131,7 @@ public final class ShardScanner {
                 ? store.findCachedNeighborhoods(
                         request.requests().openReader(),
                         request.version(),
-                        context.getKnob("neighborhoodBytes", 1024, MAX_NEIGHBORHOOD_BYTES))
+                        context.getKnob("neighborhoodBytes", 1024, NeighborhoodRequest.MAX_RESPONSE_BYTES))
                 : null;
         if (cached != null) {
             sendPayload(caller, Bytes.wrap(cached));
@@ -143,7 +141,7 @@ public final class ShardScanner {
                 request.requests().openReader(),
                 request.version(),
                 request.priority(),
-                context.getKnob("neighborhoodBytes", 1024, MAX_NEIGHBORHOOD_BYTES),
+                context.getKnob("neighborhoodBytes", 1024, NeighborhoodRequest.MAX_RESPONSE_BYTES),
                 createCallback(caller, result -> sendPayload(caller, result == null ? null : Bytes.wrap(result))));
     }
 
