@@ -9,7 +9,7 @@
 **Fix.** A read skips the blocks that one rule hides, by their versions in the index. Other hidden entries are examined once, and their ranges remembered ([design](../read-overload.md)). Listings of neighbors and rankings of hubs use the same cursor.
 A read that needs a second step leaves the worker of the small searches, and ends with its request.
 
-Two related costs went too. The search of a check no longer starts at a version before the last removal, which it had to discard. An entry is no longer tested against the rules before its first version, or after the one that hides it.
+Related costs went too. A removal no longer copies the listings of all earlier ones on the event loop, and a page of removed edges no longer walks the earlier pages. The search of a check no longer starts at a version before the last removal, which it had to discard. An entry is no longer tested against the rules before its first version, or after the one that hides it.
 
 **Cost.** A counter and a comparison for each entry that a read examines. Up to 400 KB of ranges in each store.
 

@@ -466,10 +466,8 @@ public final class EdgeStore implements AutoCloseable {
         }
         long skipCount = position.length == 0 ? 0 : new ByteReader(position).readVarint();
         Function<EdgeSource, Slice<VersionedEdge>> read = _ -> {
-            List<VersionedEdge> edges = removals.streamListedEdges(afterVersion == 0 ? version : afterVersion, version)
-                    .skip(skipCount)
-                    .limit(limit)
-                    .toList();
+            List<VersionedEdge> edges =
+                    removals.listEdges(afterVersion == 0 ? version : afterVersion, version, skipCount, limit);
             return new Slice<>(
                     edges.stream()
                             .filter(removed ->

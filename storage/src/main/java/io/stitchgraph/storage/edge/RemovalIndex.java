@@ -6,11 +6,9 @@ import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A store's removals, indexed by what they match. Immutable. */
@@ -32,9 +30,9 @@ final class RemovalIndex {
     private final List<Removal> removals;
     private final List<VersionRule> versionRules;
     private final Long2LongOpenHashMap undoVersionsByLoad;
-    private final Long2ObjectOpenHashMap<@Nullable NodeListing> nodesByHash;
-    private final Long2ObjectOpenHashMap<@Nullable EntryListing> entriesBySortKey;
-    private final Long2ObjectOpenHashMap<@Nullable NodeListing> exclusionsByHash;
+    private final ListingMap<NodeListing> nodesByHash;
+    private final ListingMap<EntryListing> entriesBySortKey;
+    private final ListingMap<NodeListing> exclusionsByHash;
     private long lastVersion;
     private long memoryBytes;
 
@@ -43,9 +41,9 @@ final class RemovalIndex {
         removals = new ArrayList<>();
         versionRules = new ArrayList<>();
         undoVersionsByLoad = new Long2LongOpenHashMap();
-        nodesByHash = new Long2ObjectOpenHashMap<>(0);
-        entriesBySortKey = new Long2ObjectOpenHashMap<>(0);
-        exclusionsByHash = new Long2ObjectOpenHashMap<>(0);
+        nodesByHash = new ListingMap<>();
+        entriesBySortKey = new ListingMap<>();
+        exclusionsByHash = new ListingMap<>();
     }
 
     private RemovalIndex(RemovalIndex original) {
@@ -53,9 +51,9 @@ final class RemovalIndex {
         removals = new ArrayList<>(original.removals);
         versionRules = new ArrayList<>(original.versionRules);
         undoVersionsByLoad = original.undoVersionsByLoad.clone();
-        nodesByHash = original.nodesByHash.clone();
-        entriesBySortKey = original.entriesBySortKey.clone();
-        exclusionsByHash = original.exclusionsByHash.clone();
+        nodesByHash = original.nodesByHash.copy();
+        entriesBySortKey = original.entriesBySortKey.copy();
+        exclusionsByHash = original.exclusionsByHash.copy();
         lastVersion = original.lastVersion;
         memoryBytes = original.memoryBytes;
     }
@@ -128,14 +126,24 @@ final class RemovalIndex {
         return versionRules.stream().anyMatch(rule -> rule.version() > afterVersion && rule.version() <= version);
     }
 
-    /** Returns the edges that the removals in (afterVersion, version] list, each with its removal's version. */
-    Stream<VersionedEdge> streamListedEdges(long afterVersion, long version) {
-        return removals.stream()
-                .filter(removal -> removal.version() > afterVersion && removal.version() <= version)
-                .flatMap(removal -> removal.rules().stream()
-                        .flatMap(rule ->
-                                rule instanceof RemovalRule.Edges(List<Edge> edges) ? edges.stream() : Stream.empty())
-                        .map(edge -> new VersionedEdge(edge, removal.version())));
+    /** Returns the edges that the removals in (afterVersion, version] list, each with its removal's version, from index skipCount on. */
+    List<VersionedEdge> listEdges(long afterVersion, long version, long skipCount, int limit) {
+        List<VersionedEdge> page = new ArrayList<>();
+        long endIndex = 0;
+        for (Removal removal : removals) {
+            for (RemovalRule rule : removal.rules()) {
+                if (removal.version() > afterVersion
+                        && removal.version() <= version
+                        && rule instanceof RemovalRule.Edges(List<Edge> edges)) {
+                    int start = Math.clamp(skipCount - endIndex, 0, edges.size());
+                    int count = Math.min(edges.size() - start, limit - page.size());
+                    edges.subList(start, start + count)
+                            .forEach(edge -> page.add(new VersionedEdge(edge, removal.version())));
+                    endIndex += edges.size();
+                }
+            }
+        }
+        return page;
     }
 
     /** Returns the version of the last removal up to maxVersion that lists one of the nodes of entry, or 0. */
@@ -188,11 +196,7 @@ final class RemovalIndex {
     }
 
     private long findLastListing(
-            Long2ObjectOpenHashMap<@Nullable NodeListing> listingsByHash,
-            byte[] array,
-            int offset,
-            int length,
-            long maxVersion) {
+            ListingMap<NodeListing> listingsByHash, byte[] array, int offset, int length, long maxVersion) {
         NodeListing listing =
                 listingsByHash.isEmpty() ? null : listingsByHash.get(partitioner.hashKey(array, offset, length));
         for (; listing != null; listing = listing.next()) {
@@ -242,7 +246,7 @@ final class RemovalIndex {
         }
     }
 
-    private void addNode(Long2ObjectOpenHashMap<@Nullable NodeListing> listingsByHash, byte[] key) {
+    private void addNode(ListingMap<NodeListing> listingsByHash, byte[] key) {
         long hash = partitioner.hashKey(key);
         listingsByHash.put(hash, new NodeListing(key, lastVersion, listingsByHash.get(hash)));
     }
