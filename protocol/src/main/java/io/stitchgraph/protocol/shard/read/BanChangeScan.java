@@ -24,6 +24,9 @@ final class BanChangeScan {
     /** Begins the position of an export once it is past the labels' changes. No varint is written this way. */
     private static final byte[] REPEATS_PREFIX = {(byte) 0x80, 0};
 
+    /** A change with its note can take 1 KiB, and is decoded on the event loops of the replica and the gateway. */
+    private static final int MAX_EXPORTED_CHANGES = 256;
+
     private BanChangeScan() {}
 
     /** The position of a scan of one node has its key and the version of the last listed change. */
@@ -88,6 +91,7 @@ final class BanChangeScan {
             GroupRequest.Scan scan,
             Consumer<@Nullable Slice<BanChange>> callback) {
         byte[] position = scan.position();
+        int limit = Math.min(scan.limit(), MAX_EXPORTED_CHANGES);
         if (!Arrays.equals(
                 position,
                 0,
@@ -96,17 +100,14 @@ final class BanChangeScan {
                 0,
                 REPEATS_PREFIX.length)) {
             Slice<BanChange> changes = Objects.requireNonNull(labels.get())
-                    .listBanChanges(scan.getAfterVersion(), scan.version(), position, scan.limit());
+                    .listBanChanges(scan.getAfterVersion(), scan.version(), position, limit);
             store.addNotes(
                     new Slice<>(changes.items(), Objects.requireNonNullElse(changes.nextPosition(), REPEATS_PREFIX)),
                     callback);
             return;
         }
         store.scanRepeats(
-                scan.label(),
-                Arrays.copyOfRange(position, REPEATS_PREFIX.length, position.length),
-                scan.limit(),
-                slice -> {
+                scan.label(), Arrays.copyOfRange(position, REPEATS_PREFIX.length, position.length), limit, slice -> {
                     LabelIndex index = labels.get();
                     if (slice == null || index == null) {
                         callback.accept(null);
