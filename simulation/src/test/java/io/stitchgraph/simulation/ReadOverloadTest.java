@@ -7,6 +7,7 @@ import io.stitchgraph.oracle.Search;
 import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.Hubs;
 import io.stitchgraph.protocol.api.NearestBan;
 import io.stitchgraph.protocol.api.PathResult;
@@ -99,6 +100,21 @@ class ReadOverloadTest {
         script.runFor(Duration.ofSeconds(2));
         // The background verification reads a few blocks, and each step of a ranking over a hundred.
         assertThat(countDiskReads() - readCount).isLessThan(100);
+    }
+
+    @Test
+    void exportsBansInSmallChunks() {
+        List<String> keys =
+                IntStream.range(0, 1000).mapToObj(index -> PADDING + index).toList();
+        client.retryCall(() -> client.writeBans(1, keys, true, TIMEOUT_MILLIS));
+
+        Call<ExportChunk> call = client.waitForCall(client.<ExportChunk>sendUncheckedCall(
+                "startExport",
+                0,
+                TIMEOUT_MILLIS,
+                (service, callback) -> service.startExport(null, ReadMode.FRESH, TIMEOUT_MILLIS, callback)));
+
+        assertThat(call.getResult().banChanges()).hasSizeBetween(1, 256);
     }
 
     private long countDiskReads() {

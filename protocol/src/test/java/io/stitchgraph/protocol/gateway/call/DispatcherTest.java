@@ -72,6 +72,20 @@ final class DispatcherTest {
     }
 
     @Test
+    void keepsAScanThatOneReplicaWorksOnAlthoughTheOthersRefuseIt() {
+        Sent<CallRequest> first = startCall(new GroupRequest.Scan(GroupRequest.Scan.Kind.HUBS, 0, 1, new byte[0], 1));
+        respond(first, Status.IN_PROGRESS, 0);
+        for (int count = 0; count < 2; count++) {
+            server.runForMillis(105);
+            respond(takeRequest(), Status.OVERLOADED, 0);
+        }
+
+        respond(first, Status.OK, 0);
+
+        assertThat(results).containsExactly(Status.OK);
+    }
+
+    @Test
     void failsAScanOnlyIfEveryReplicaIsOverloaded() {
         var scan = new GroupRequest.Scan(GroupRequest.Scan.Kind.BAN_CHANGES, 0, 1, new byte[0], 1);
         Sent<CallRequest> first = startCall(scan);
