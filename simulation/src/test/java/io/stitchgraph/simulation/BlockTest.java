@@ -25,11 +25,13 @@ import io.stitchgraph.protocol.api.SearchLimits;
 import io.stitchgraph.protocol.block.BlockGroup;
 import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.message.CallRequest;
+import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.PartEnd;
@@ -234,6 +236,24 @@ class BlockTest {
                             .skippedEdges())
                     .containsExactly(1);
         }
+    }
+
+    @Test
+    void removalUsesTheSecretOfBlocksThatItsCoordinatorHasMissed() {
+        var removals = new ScriptedRemovals(1, 6, 3, 1 << 16);
+        script = removals.script;
+        removals.dropCalls(request -> request instanceof GroupRequest.ManageOperations(OperationRequest.ReadBlocks _));
+        blockKeys(List.of(JUNK));
+
+        Remover remover =
+                removals.startRemoval(Remover.Selection.selectNodes(List.of("card:junk"), /* blocks= */ true));
+        script.runFor(Duration.ofSeconds(1));
+        removals.stopDropping();
+        long version = removals.waitForResult(remover).version();
+
+        BlockList list =
+                callOperations((operations, callback) -> operations.readBlocks(version, TIMEOUT_MILLIS, callback));
+        assertThat(list.getGroups()).map(BlockGroup::getCount).containsExactly(2);
     }
 
     @Test

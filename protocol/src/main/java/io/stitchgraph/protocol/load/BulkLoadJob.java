@@ -6,7 +6,6 @@ import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.Callback;
-import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.coordinator.OperationJob;
 import io.stitchgraph.protocol.gateway.Gateway;
@@ -39,8 +38,6 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
     static final String EXCLUSION_REFUSAL = "the nodes of the load that were blocked during its upload have over "
             + MAX_EXCLUDED_BYTES + " bytes of keys; start the load again, which skips their edges";
 
-    static final long BLOCKS_TIMEOUT_MILLIS = 10_000;
-
     private static final Phase SEALING = new Phase("sealing the upload", 0, 0.01);
     private static final Phase LABELING = new Phase("labeling", 0.01, 0.6);
     private static final Phase FINDING = new Phase("finding existing nodes", 0.6, 0.68);
@@ -48,7 +45,6 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
 
     private final ServerContext context;
     private final StageCalls calls;
-    private final OperationService operations;
     private final JobHost jobs;
     private final OperationRecord record;
     private final Listener listener;
@@ -82,7 +78,6 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
         this.listener = listener;
         this.suspectIds = suspectIds;
         calls = gateway.getStageCalls();
-        operations = gateway.getOperations();
         attempt = new StagingAttempt(
                 context, gateway, record, listener, SEALING, () -> job == null ? 0 : job.getProgress());
     }
@@ -126,13 +121,13 @@ final class BulkLoadJob implements OperationJob, StagingAttempt.Rounds {
     private void runCatchUp(long version, List<Long> rankedLabels, Consumer<List<RoundResult>> next) {
         runRound(
                 new LoadCommand.CatchUp(version, rankedLabels),
-                results -> operations.readBlocks(version, BLOCKS_TIMEOUT_MILLIS, attempt.createCallback(blocks -> {
+                results -> attempt.readBlocks(version, blocks -> {
                     if (blocks.hasBlockAfter(keysVersion)) {
                         listener.retry("an import has added blocks, whose nodes the load must skip");
                     } else {
                         next.accept(results);
                     }
-                })));
+                }));
     }
 
     private void sealShard(int shardId, Callback<Boolean> callback) {

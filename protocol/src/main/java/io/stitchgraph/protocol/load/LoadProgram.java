@@ -50,6 +50,8 @@ import org.slf4j.LoggerFactory;
 
 /** One shard's worker of a {@link BulkLoadJob}. Its progress restarts with each {@link LoadCommand}. */
 final class LoadProgram implements JobProgram {
+    private static final long BLOCKS_TIMEOUT_MILLIS = 10_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(LoadProgram.class);
 
     private final LongSupplier spareReplicaBytes;
@@ -198,7 +200,7 @@ final class LoadProgram implements JobProgram {
                 onDone -> gateway.getOperations()
                         .readBlocks(
                                 firstVersion,
-                                BulkLoadJob.BLOCKS_TIMEOUT_MILLIS,
+                                BLOCKS_TIMEOUT_MILLIS,
                                 Callback.create(
                                         onDone,
                                         (_, message) -> worker.failJob(

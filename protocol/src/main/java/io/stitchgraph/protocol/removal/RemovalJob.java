@@ -75,6 +75,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
     /** The first is this job's own operation. */
     private final List<Member> members = new ArrayList<>();
 
+    private BlockList knownBlocks = BlockList.EMPTY;
     private BlockChange blocks = BlockChange.NONE;
     private @Nullable RemovalPlanner planner;
     private StageCalls.@Nullable Reservation reservation;
@@ -105,7 +106,19 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
             }
             if (members.isEmpty()) {
                 attempt.retryLater(this::readRemovals); // A deposed leader has answered, or the operation has ended.
-            } else if (createBlocks()) {
+            } else if (members.stream().anyMatch(member -> member.definition().blocks())) {
+                attempt.readFreshVersion(this::readBlocks);
+            } else {
+                checkCapacity();
+            }
+        });
+    }
+
+    /** A copy that lacks the earlier blocks would draw another secret, and a cluster takes only a few. */
+    private void readBlocks(long version) {
+        attempt.readBlocks(version, list -> {
+            knownBlocks = list;
+            if (createBlocks()) {
                 checkCapacity();
             }
         });
@@ -172,11 +185,10 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
                 .filter(member -> member.definition().blocks())
                 .flatMap(member -> member.listNodes().stream())
                 .toList();
-        BlockList known = gateway.getKnownBlocks();
         blocks = keys.isEmpty()
                 ? BlockChange.NONE
-                : known.createBlock(keys, context.platform().random());
-        String refusal = keys.isEmpty() ? null : known.findRefusal(blocks);
+                : knownBlocks.createBlock(keys, context.platform().random());
+        String refusal = keys.isEmpty() ? null : knownBlocks.findRefusal(blocks);
         if (refusal != null && members.size() > 1) {
             members.subList(1, members.size()).clear();
             return createBlocks();

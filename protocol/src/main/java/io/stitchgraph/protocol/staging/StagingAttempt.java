@@ -7,6 +7,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.block.BlockList;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -160,6 +161,11 @@ public final class StagingAttempt {
 
     public void failOperation(String reason) {
         listener.fail(reason);
+    }
+
+    /** Passes a list with every change up to version, or ends this attempt. */
+    public void readBlocks(long version, Consumer<BlockList> next) {
+        gateway.getOperations().readBlocks(version, READ_TIMEOUT_MILLIS, createCallback(next));
     }
 
     public void readFreshVersion(LongConsumer next) {
