@@ -11,4 +11,4 @@ The documented rule and the example also refuse a checked node that does not exi
 
 **Cost.** None for a key that exists. The search from an absent key waits until its server has the blocks of that version, so a pinned one can need the root after a restart.
 
-**Test.** `BlockTest.failsSearchForBanFromBlockedKey`, `CheckoutServiceTest.doesNotApproveUserWhoseEdgesWereAllSkipped`
+**Test.** `BlockTest.failsSearchForBanFromBlockedKey`, `CheckoutServiceTest.doesNotApproveUserWhoseEdgesWereAllSkipped`, `BanRulesIT.erasureNamesTheBansThatItLifts`

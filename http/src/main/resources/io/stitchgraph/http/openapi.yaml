@@ -303,7 +303,7 @@ paths:
             example: { nodes: ["card:9"], maxHops: 4, maxDegree: 30 }
       responses:
         "200":
-          description: The path, or that none exists within the limits. A search that gives up is a 422.
+          description: The path, or that none exists within the limits. A search that gives up is a 422, and one that finds no ban from a blocked node a 409.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/PathResult" }
@@ -601,7 +601,7 @@ paths:
   /v1/restore/add-blocks:
     post:
       operationId: addBlocks
-      summary: Applies blocks of an export, whose nodes must not exist. Needs the write role.
+      summary: Applies blocks of an export, whose nodes must not exist. Needs the admin role.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
@@ -1573,7 +1573,7 @@ components:
         requestId: { type: string, maxLength: 128 }
         basedOnVersion:
           $ref: "#/components/schemas/Version"
-          description: For add-blocks, a version that lacks the nodes. The call gets a 409 if a later version may have created one.
+          description: For add-blocks, a version that lacks the nodes. Only a cluster whose upgrade from 0.6.0 is not finalized trusts it. Any other checks every node.
     BlockHash: { type: string, pattern: "^[0-9a-fA-F]{32}$" }
     Block:
       type: object

@@ -7,14 +7,20 @@ import static io.stitchgraph.simulation.ScriptedRemovals.createStar;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.BanNote;
+import io.stitchgraph.protocol.api.BanEvent;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.PathQuery;
 import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.SearchLimits;
+import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.simulation.Remover.Selection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -106,6 +112,54 @@ class BanRetentionTest {
             assertThat(result.path().isFound()).isTrue();
             assertThat(result.path().banNote()).as("server %d", serverId).isEqualTo(BanNote.NONE);
         }
+    }
+
+    /** The gateway stops with requests at each of their steps, while a retention passes their versions. */
+    @Test
+    void failsOvertakenRequestsWithoutVersionAsUnavailable() {
+        writeBan(BanNote.NONE);
+        int leaderId = script.getLeaderId(ScriptedCluster.ROOT);
+        int gatewayId = script.getFollowerIds(ScriptedCluster.ROOT).stream()
+                .filter(id -> id != script.getLeaderId(0))
+                .findFirst()
+                .orElseThrow();
+        var start = new ListingStart.Node(Keys.encodeKeys(List.of(KEY)).getFirst(), false, ReadMode.FRESH);
+        List<Call<?>> calls = new ArrayList<>();
+        for (int round = 0; round < 10; round++) {
+            for (int step = 0; step < 30; step++) {
+                calls.add(client.<Page<BanEvent>>sendCall(
+                        "history",
+                        gatewayId,
+                        DEFAULT_TIMEOUT_MILLIS,
+                        (service, callback) -> service.listBanChanges(start, 10, DEFAULT_TIMEOUT_MILLIS, callback)));
+                calls.add(client.writeEdges(
+                        gatewayId,
+                        List.of(createEdge(KEY, "card:" + calls.size())),
+                        List.of(KEY),
+                        DEFAULT_TIMEOUT_MILLIS));
+                script.runFor(Duration.ofNanos(200_000));
+            }
+            script.getServer(gatewayId).pause();
+            script.runFor(Duration.ofMillis(50));
+            long version = script.writeEdge(leaderId, "a:" + round, "b:" + round);
+            String requestId = "retention" + round;
+            client.waitForCall(client.<OperationStatus>sendCall(
+                    "retention",
+                    leaderId,
+                    DEFAULT_TIMEOUT_MILLIS,
+                    (service, callback) -> service.getOperations()
+                            .startRetention(requestId, version, DEFAULT_TIMEOUT_MILLIS, callback)));
+            script.runFor(Duration.ofMillis(300));
+            script.getServer(gatewayId).resume();
+            script.runFor(Duration.ofSeconds(10));
+        }
+
+        assertThat(calls.stream().filter(call -> !call.isSuccessful()))
+                .isNotEmpty()
+                .allSatisfy(call -> {
+                    assertThat(call.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+                    assertThat(call.describeFailure()).contains("retention");
+                });
     }
 
     private BanResult writeLateBan(long basedOnVersion) {

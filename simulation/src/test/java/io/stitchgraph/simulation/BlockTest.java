@@ -38,10 +38,12 @@ import io.stitchgraph.protocol.operation.PartEnd;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -125,6 +127,44 @@ class BlockTest {
                         .mapToObj(version -> findPath(limits, new ReadMode.Pinned(version), "account:7")
                                 .isSuccessful()))
                 .containsExactly(true, false, false, true);
+    }
+
+    /** The small steps make each shard answer several calls. */
+    @Test
+    void refusesBlockOfExistingNode() {
+        script = ScriptedCluster.createWithKnobs(1, 3, 3, Map.of("probeStepNodeCount", 4, "probeStepCount", 3));
+        waitFor(sendEdges(
+                0,
+                IntStream.range(0, 100)
+                        .mapToObj(index -> createEdge("account:" + index, "card:" + index))
+                        .toList()));
+
+        for (String key : List.of("account:0", "card:50", "card:99")) {
+            Call<OperationStatus> call = script.client.waitForCall(sendBlocks("block" + key, List.of(JUNK, key)));
+            assertThat(call.getErrorCode()).isEqualTo(ErrorCode.FAILED_PRECONDITION);
+        }
+
+        assertThat(countStoredHashes(0)).isZero();
+        blockKeys(List.of(JUNK, "card:100"));
+        assertThat(countStoredHashes(0)).isEqualTo(2);
+    }
+
+    @Test
+    void refusesRequestIdOfAnotherBlockUnblockOrAudit() {
+        waitFor(sendBlocks("block", List.of(JUNK, "card:junk")));
+        long version = unblockKey("unblock", JUNK).result().version();
+        LongFunction<Call<OperationStatus>> sendAudit = auditVersion -> sendUnchecked((operations, callback) ->
+                operations.startAudit("audit", new ReadMode.Pinned(auditVersion), TIMEOUT_MILLIS, callback));
+        waitFor(sendAudit.apply(version));
+
+        assertThat(List.of(
+                        sendBlocks("block", List.of("device:junk")),
+                        sendUnchecked((operations, callback) -> operations.unblockNodes(
+                                "unblock", Keys.encodeKeys(List.of("card:junk")), TIMEOUT_MILLIS, callback)),
+                        sendAudit.apply(version - 1)))
+                .map(call -> script.client.waitForCall(call).describeFailure())
+                .allMatch(failure -> failure.contains("has this requestId and another request"));
+        waitFor(sendAudit.apply(version));
     }
 
     @Test
@@ -453,16 +493,27 @@ class BlockTest {
     }
 
     private long blockKeys(List<String> keys) {
+        return waitFor(sendBlocks("block" + requestCount++, keys))
+                .record()
+                .result()
+                .version();
+    }
+
+    private Call<OperationStatus> sendBlocks(String requestId, List<String> keys) {
         BlockGroup group = BlockList.EMPTY
                 .createBlock(Keys.encodeKeys(keys), new SplittableRandom(1))
                 .groups()
                 .getFirst();
-        String requestId = "block" + requestCount++;
-        return this.<OperationStatus>callOperations(
-                        (operations, callback) -> operations.addBlocks(requestId, group, 0, TIMEOUT_MILLIS, callback))
-                .record()
-                .result()
-                .version();
+        return sendUnchecked(
+                (operations, callback) -> operations.addBlocks(requestId, group, 0, TIMEOUT_MILLIS, callback));
+    }
+
+    private Call<OperationStatus> sendUnchecked(BiConsumer<OperationService, Callback<OperationStatus>> call) {
+        return script.client.sendUncheckedCall(
+                "operation",
+                script.getLeaderId(ScriptedCluster.ROOT),
+                TIMEOUT_MILLIS,
+                (service, callback) -> call.accept(service.getOperations(), callback));
     }
 
     private OperationRecord unblockKey(String requestId, String key) {

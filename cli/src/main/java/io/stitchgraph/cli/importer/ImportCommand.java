@@ -522,6 +522,7 @@ public final class ImportCommand implements Callable<Integer> {
                 && writer.getSession().followsOlderExport()) {
             throw ImportReport.createEndedBlockError();
         }
+        report.checkBans(writer.getBlockedNodes().size());
     }
 
     private PrintWriter getOutputWriter() {

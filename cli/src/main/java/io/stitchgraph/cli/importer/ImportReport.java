@@ -21,9 +21,7 @@ record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter ou
     void printSummary(String verb, boolean isJson, long blockedEdgeCount, int blockedBanCount) {
         long edgeCount = sink.getEdgeCount() - blockedEdgeCount;
         BanSet bans = sink.getBans();
-        long skippedBanCount = result.skippedNodes().stream()
-                .filter(node -> bans.getState(node).banned())
-                .count();
+        long skippedBanCount = countSkippedBans();
         long banCount = bans.getBannedNodes().size() - skippedBanCount - blockedBanCount;
         long unbanCount = bans.getUnbannedNodes().size() - result.skippedNodes().size() + skippedBanCount;
         int skippedCount =
@@ -71,6 +69,21 @@ record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter ou
         return new IllegalArgumentException(
                 "this cluster has the blocks of an older export, and has skipped records of this newer one; unless you have"
                         + " blocked those nodes here, unblock them and import it again, or restore it into a new cluster");
+    }
+
+    /** Throws if the cluster lacks a ban of the input. A skipped unban approves nobody, so it is only printed. */
+    void checkBans(int blockedBanCount) {
+        long count = countSkippedBans() + blockedBanCount;
+        if (count > 0) {
+            throw new IllegalArgumentException("did not store " + formatCount(count, "ban")
+                    + " of the input, for a newer unban or a block; review the nodes above. The rest is imported");
+        }
+    }
+
+    private long countSkippedBans() {
+        return result.skippedNodes().stream()
+                .filter(node -> sink.getBans().getState(node).banned())
+                .count();
     }
 
     void printSkippedNodes() {

@@ -56,6 +56,7 @@ public final class EraseCommand implements Callable<Integer> {
         List<String> distinctNodes = nodes.stream().distinct().toList();
         Removal removal = Removal.ofNodes(distinctNodes, /* blocks= */ true);
         try (StitchgraphClient client = runner.createClient()) {
+            runner.confirmEndOfBans(client, distinctNodes, "nothing was erased");
             if (purgesNow) {
                 runner.confirmEndOfHistory(client.getStatus().oldestVersion(), "now", "nothing was erased");
             }

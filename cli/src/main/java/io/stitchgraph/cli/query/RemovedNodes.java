@@ -14,7 +14,7 @@ final class RemovedNodes {
     private RemovedNodes() {}
 
     /**
-     * Returns the states of nodes just before their removal at version, and passes a note for each that did not exist.
+     * Returns the states of nodes just before their removal at version, and passes a note for each that did not exist or was banned.
      * If those cannot be read, it passes one note and returns an empty list: the removal has succeeded all the same.
      */
     static List<Component> reportStates(
@@ -26,10 +26,17 @@ final class RemovedNodes {
                     .filter(state -> !state.exists())
                     .forEach(
                             state -> printNote.accept(escapeText(state.node()) + " did not exist; check its spelling"));
+            listBannedNodes(states)
+                    .forEach(node -> printNote.accept(
+                            "lifted the ban of " + escapeText(node) + ", so it no longer flags its neighbors"));
             return states;
         } catch (StitchgraphException e) {
             printNote.accept("could not read which of the nodes existed: " + e.getMessage());
             return List.of();
         }
+    }
+
+    static List<String> listBannedNodes(List<Component> states) {
+        return states.stream().filter(Component::banned).map(Component::node).toList();
     }
 }

@@ -2,10 +2,14 @@ package io.stitchgraph.cli.query;
 
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.OperationStatus;
+import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.importer.write.ProgressPrinter;
+import io.stitchgraph.platform.TerminalText;
+import java.io.Console;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -22,7 +26,7 @@ final class RetentionRunner {
     @Mixin
     private ConnectionOptions connection;
 
-    @Option(names = "--yes", description = "End the history without a question.")
+    @Option(names = "--yes", description = "Ask no question.")
     private boolean isConfirmed;
 
     @Mixin
@@ -41,6 +45,23 @@ final class RetentionRunner {
                         .formatted(oldestVersion, end));
         if (!isConfirmed) {
             Confirmation.requireYes(command, "End that history?", refusal);
+        }
+    }
+
+    /**
+     * Names the bans that an erasure of nodes would lift, and throws unless the user agrees. A script's erasure has a deadline,
+     * so without a terminal it proceeds, and reports them afterwards.
+     */
+    void confirmEndOfBans(StitchgraphClient client, List<String> nodes, String refusal) throws IOException {
+        Console console = System.console();
+        if (isConfirmed || console == null || !console.isTerminal()) {
+            return;
+        }
+        List<String> bannedNodes = RemovedNodes.listBannedNodes(
+                client.readComponents(nodes, ReadMode.FRESH).components());
+        bannedNodes.forEach(node -> output.printNote(TerminalText.escapeText(node) + " is banned"));
+        if (!bannedNodes.isEmpty()) {
+            Confirmation.requireYes(command, "An erasure lifts a ban. Continue?", refusal);
         }
     }
 

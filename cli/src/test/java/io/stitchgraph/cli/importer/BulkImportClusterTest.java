@@ -262,9 +262,10 @@ class BulkImportClusterTest {
         runSuccessfully(cluster, "import", "--bulk", "--load-name=rerun", bans);
         client.writeBans(List.of("path:1"), false);
 
-        Result rerun = runSuccessfully(cluster, "import", "--bulk", "--load-name=rerun", bans);
+        Result rerun = runCommand(cluster, "import", "--bulk", "--load-name=rerun", bans);
 
-        assertThat(rerun.error()).contains("skipped path:1");
+        assertThat(rerun.exitCode()).isOne();
+        assertThat(rerun.error()).contains("skipped path:1", "did not store 1 ban");
         assertThat(List.of(isBanned("path:1"), isBanned("path:2"))).containsExactly(false, true);
     }
 
@@ -284,7 +285,9 @@ class BulkImportClusterTest {
         client.writeBans(List.of("path:3"), true);
         String[] command = {"import", "--bulk", bans, writePath("edges.csv", 0, 5)};
 
-        assertThat(runSuccessfully(cluster, command).error()).contains("skipped path:1", "skipped path:3");
+        Result rerun = runCommand(cluster, command);
+        assertThat(rerun.exitCode()).isOne();
+        assertThat(rerun.error()).contains("skipped path:1", "skipped path:3", "did not store 1 ban");
         assertThat(Stream.of("path:1", "path:2", "path:3").map(this::isBanned)).containsExactly(false, true, true);
 
         runSuccessfully(cluster, command);

@@ -128,7 +128,7 @@ class RemovalClusterIT extends RestoreTestBase {
         assertThat(findBlockedIndexes(JUNK, "card:written", "card:loaded")).containsExactly(0);
     }
 
-    /** The root does not hash that many recent keys. It starts a new generation, which the second attempt is based on. */
+    /** The root does not hash that many recent keys. It starts a new generation, which the server's second attempt is based on. */
     @Test
     void mergeRepeatsBlocksAfterManyRecentWrites() throws Exception {
         String backup = exportBlocks(JUNK);
@@ -148,7 +148,7 @@ class RemovalClusterIT extends RestoreTestBase {
                 backup);
 
         assertThat(result.exitCode()).as(result.error()).isZero();
-        assertThat(attemptCount).hasValue(2);
+        assertThat(attemptCount).hasValue(1);
         cluster.stop();
         cluster.startServer(0);
         assertThat(findBlockedIndexes(JUNK, "card:new")).containsExactly(0);
@@ -282,9 +282,9 @@ class RemovalClusterIT extends RestoreTestBase {
 
         assertThat(runSuccessfully(cluster, "import", edges).error()).contains("skipped 1 edge");
         assertThat(runSuccessfully(cluster, "import", "--bulk", edges).error()).contains("skipped 1 edge");
-        assertThat(runSuccessfully(cluster, "import", "--bans", writeFile(List.of("node", JUNK)))
-                        .error())
-                .contains("skipped the ban of " + JUNK);
+        var bans = runImport("--bans", writeFile(List.of("node", JUNK)));
+        assertThat(bans.exitCode()).isOne();
+        assertThat(bans.error()).contains("skipped the ban of " + JUNK, "did not store 1 ban");
         assertThat(client.changeBans(List.of("account:1", JUNK), true).blockedNodes())
                 .containsExactly(JUNK);
         assertThatThrownBy(() -> client.changeBans(List.of(JUNK, JUNK), true))

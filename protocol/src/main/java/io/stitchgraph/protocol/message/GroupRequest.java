@@ -152,7 +152,9 @@ public sealed interface GroupRequest extends Message
             /** The nodes of {@link Scan#getAfterVersion} that a removal has taken since, even if they were written again. */
             REMOVED_NODES,
             /** At least the edges of {@link Scan#getAfterVersion} that a removal has taken since, except with their nodes. */
-            REMOVED_EDGES
+            REMOVED_EDGES,
+            /** The keys of ALL_NODES that the {@code BlockProbe} in position accepts. It needs cluster version 7. */
+            PROBED_NODES
         }
 
         /** Returns a position of NEIGHBORS. */
@@ -163,7 +165,8 @@ public sealed interface GroupRequest extends Message
         /** Returns the version after which the items of an export's section begin, which label holds, or 0. */
         public long getAfterVersion() {
             return switch (kind) {
-                case NOTED_BAN_CHANGES, ALL_EDGES, ALL_NODES, BARE_NODES, REMOVED_NODES, REMOVED_EDGES -> label;
+                case NOTED_BAN_CHANGES, ALL_EDGES, ALL_NODES, BARE_NODES, REMOVED_NODES, REMOVED_EDGES, PROBED_NODES ->
+                    label;
                 default -> 0;
             };
         }

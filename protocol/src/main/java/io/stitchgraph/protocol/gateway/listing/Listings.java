@@ -110,7 +110,11 @@ public final class Listings {
                 services,
                 new ReadMode.Pinned(version),
                 pageBody,
-                Callback.create(page -> addTimes(read, page), read::fail)));
+                Callback.create(
+                        page -> addTimes(read, page),
+                        // With that message, a read that has selected its version fails as UNAVAILABLE.
+                        (code, message) -> read.fail(
+                                code, code == ErrorCode.VERSION_EXPIRED ? Request.EXPIRED_MESSAGE : message))));
         return new Read<>(services, mode, body, callback);
     }
 

@@ -6,9 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RemovalRequest;
@@ -20,6 +23,7 @@ import io.stitchgraph.protocol.coordinator.RootCaller;
 import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
+import io.stitchgraph.protocol.gateway.read.AbsenceCheck;
 import io.stitchgraph.protocol.gateway.read.ComponentReads;
 import io.stitchgraph.protocol.gateway.read.ImportCalls;
 import io.stitchgraph.protocol.gateway.read.RangeReads;
@@ -59,6 +63,8 @@ import org.jspecify.annotations.Nullable;
 public final class OperationCalls implements OperationService, RootCaller {
     private static final int MAX_CALL_COUNT = 256;
     private static final long INTERNAL_TIMEOUT_MILLIS = 2000;
+
+    private static final int REQUEST_TAG_MASK = (1 << 20) - 1;
 
     private final Services services;
     private final Admission admission;
@@ -156,7 +162,18 @@ public final class OperationCalls implements OperationService, RootCaller {
             long version = components.stamp().version();
             var start = new OperationChange.Start(createDefinition(OperationKind.AUDIT, requestId, version, 0), null);
             startOperation(
-                    start, /* writesGraph= */ false, remainingMillis.getAsLong(), callback, callback::handleSuccess);
+                    start,
+                    /* writesGraph= */ false,
+                    remainingMillis.getAsLong(),
+                    callback,
+                    status -> {
+                        if (mode instanceof ReadMode.Pinned
+                                && status.record().definition().version() != version) {
+                            refuseReusedId(status, callback);
+                        } else {
+                            callback.handleSuccess(status);
+                        }
+                    });
         });
         admission.startRequest(
                 ComponentReads.createRead(services, List.of(), mode, onVersion), 1, MAX_CALL_COUNT, timeoutMillis);
@@ -292,13 +309,18 @@ public final class OperationCalls implements OperationService, RootCaller {
     @Override
     public void unblockNodes(
             String requestId, List<byte[]> keys, long timeoutMillis, Callback<OperationStatus> callback) {
-        changeBlocks(
-                createDefinition(OperationKind.UNBLOCK, requestId, 0, 0),
+        byte[] request = new ByteWriter()
+                .writeList(keys, (key, out) -> out.writeBytes(key))
+                .toByteArray();
+        endBlocks(
+                createBlockDefinition(
+                        OperationKind.UNBLOCK, requestId, 0, getPartitioner().hashKey(request)),
                 blocks -> blocks.createUnblock(keys),
                 timeoutMillis,
                 callback);
     }
 
+    /** An increment is applied to an exact copy, in which it has removed the nodes. A server of 0.6.0 cannot check their absence. */
     @Override
     public void addBlocks(
             String requestId,
@@ -306,18 +328,51 @@ public final class OperationCalls implements OperationService, RootCaller {
             long basedOnVersion,
             long timeoutMillis,
             Callback<OperationStatus> callback) {
-        changeBlocks(
-                createDefinition(OperationKind.BLOCK, requestId, basedOnVersion, 0),
-                _ -> new BlockChange(true, List.of(group)),
-                timeoutMillis,
-                callback);
+        int clusterVersion = services.context().view().getClusterVersion();
+        if (callback.getImportId() == ImportState.NO_IMPORT && clusterVersion >= ClusterVersionRange.RELEASE_070) {
+            imports.runIfAdmitted(
+                    timeoutMillis,
+                    callback,
+                    remainingMillis -> blockAbsentNodes(requestId, group, 0, remainingMillis, callback));
+        } else if (callback.getImportId() == ImportState.NO_IMPORT && clusterVersion == 0) {
+            callback.handleFailure(ErrorCode.UNAVAILABLE, "this server has not yet heard from the root group");
+        } else {
+            // The importer recognizes this text.
+            String refusal = "a version after basedOnVersion=" + basedOnVersion + " may have created one of the nodes";
+            changeBlocks(
+                    createBlockDefinition(OperationKind.BLOCK, requestId, basedOnVersion, group.hashCode()),
+                    _ -> new BlockChange(true, List.of(group)),
+                    timeoutMillis,
+                    callback,
+                    _ -> callback.handleFailure(ErrorCode.FAILED_PRECONDITION, refusal));
+        }
+    }
+
+    /** The shards check a fresh version, and the root the later ones. If it cannot, the shards check the nodes since then. */
+    private void blockAbsentNodes(
+            String requestId,
+            BlockGroup group,
+            long absentVersion,
+            long timeoutMillis,
+            Callback<OperationStatus> callback) {
+        LongSupplier remainingMillis = startTimeout(timeoutMillis);
+        Callback<Long> onAbsent = forwardFailure(
+                callback,
+                version -> changeBlocks(
+                        createBlockDefinition(OperationKind.BLOCK, requestId, version, group.hashCode()),
+                        _ -> new BlockChange(true, List.of(group)),
+                        remainingMillis.getAsLong(),
+                        callback,
+                        retryMillis -> blockAbsentNodes(requestId, group, version, retryMillis, callback)));
+        admission.startRequest(
+                AbsenceCheck.createRequest(services, group, absentVersion, onAbsent), 1, MAX_CALL_COUNT, timeoutMillis);
     }
 
     @Override
     public void removeBlocks(
             String requestId, BlockGroup group, long timeoutMillis, Callback<OperationStatus> callback) {
-        changeBlocks(
-                createDefinition(OperationKind.UNBLOCK, requestId, 0, 0),
+        endBlocks(
+                createBlockDefinition(OperationKind.UNBLOCK, requestId, 0, group.hashCode()),
                 blocks -> blocks.createUnblock(group),
                 timeoutMillis,
                 callback);
@@ -408,22 +463,46 @@ public final class OperationCalls implements OperationService, RootCaller {
         admission.startRequest(request, 1, MAX_CALL_COUNT, timeoutMillis);
     }
 
-    private void changeBlocks(
+    /** Only the low bits of the tag depend on requestHash, which tells it from the random tag that a server of 0.6.0 draws. */
+    private OperationRecord.Definition createBlockDefinition(
+            OperationKind kind, String requestId, long version, long requestHash) {
+        int tag = (int) (getPartitioner().hashKey(requestId.getBytes(UTF_8)) ^ (requestHash & REQUEST_TAG_MASK));
+        return new OperationRecord.Definition(kind, requestId, tag, version, 0);
+    }
+
+    /** The root ignores an unblock if a block with a new secret has overtaken it. */
+    private void endBlocks(
             OperationRecord.Definition definition,
             Function<BlockList, BlockChange> createChange,
             long timeoutMillis,
             Callback<OperationStatus> callback) {
+        changeBlocks(
+                definition,
+                createChange,
+                timeoutMillis,
+                callback,
+                remainingMillis -> endBlocks(definition, createChange, remainingMillis, callback));
+    }
+
+    /** onIgnored receives the remaining milliseconds if the root has ignored the change. */
+    private void changeBlocks(
+            OperationRecord.Definition definition,
+            Function<BlockList, BlockChange> createChange,
+            long timeoutMillis,
+            Callback<OperationStatus> callback,
+            LongConsumer onIgnored) {
         imports.runIfAdmitted(
                 timeoutMillis,
                 callback,
-                remainingMillis -> logBlockChange(definition, createChange, remainingMillis, callback));
+                remainingMillis -> logBlockChange(definition, createChange, remainingMillis, callback, onIgnored));
     }
 
     private void logBlockChange(
             OperationRecord.Definition definition,
             Function<BlockList, BlockChange> createChange,
             long timeoutMillis,
-            Callback<OperationStatus> callback) {
+            Callback<OperationStatus> callback,
+            LongConsumer onIgnored) {
         LongSupplier remainingMillis = startTimeout(timeoutMillis);
         readCurrentBlocks(timeoutMillis, callback, blocks -> {
             BlockChange change = createChange.apply(blocks);
@@ -432,14 +511,16 @@ public final class OperationCalls implements OperationService, RootCaller {
                 callback.handleFailure(ErrorCode.INVALID_ARGUMENT, refusal);
                 return;
             }
-            // The root ignores an unblock if a block with a new secret has overtaken it.
-            Runnable onIgnored = change.blocks()
-                    // The importer recognizes this text.
-                    ? () -> callback.handleFailure(
-                            ErrorCode.FAILED_PRECONDITION,
-                            "a version after basedOnVersion=" + definition.version()
-                                    + " may have created one of the nodes")
-                    : () -> changeBlocks(definition, createChange, remainingMillis.getAsLong(), callback);
+            Consumer<Optional<OperationStatus>> onAnswer = answer -> answer.ifPresentOrElse(
+                    status -> {
+                        int difference = status.record().definition().tag() ^ definition.tag();
+                        if (difference > 0 && difference <= REQUEST_TAG_MASK) {
+                            refuseReusedId(status, callback);
+                        } else {
+                            callback.handleSuccess(status);
+                        }
+                    },
+                    () -> onIgnored.accept(remainingMillis.getAsLong()));
             int newBlockCount = change.blocks() ? blocks.selectEffective(change).countHashes() : 0;
             checkBlockCapacity(
                     newBlockCount,
@@ -449,8 +530,7 @@ public final class OperationCalls implements OperationService, RootCaller {
                             new OperationRequest.Fenced(
                                     callback.getImportId(), new OperationChange.ChangeBlocks(definition, change)),
                             remainingMillis.getAsLong(),
-                            forwardFailure(
-                                    callback, status -> status.ifPresentOrElse(callback::handleSuccess, onIgnored))));
+                            forwardFailure(callback, onAnswer)));
         });
     }
 

@@ -294,6 +294,13 @@ public final class ShardScanner {
         caller.sendInvalid("cursor is not valid");
     }
 
+    /** Returns the index for a later step of scan, or null if this replica no longer has the versions that it reads. */
+    private @Nullable LabelIndex findIndex(GroupRequest.Scan scan) {
+        return follower.hasApplied(scan.version()) && !isExpired(findOldestReadVersion(scan))
+                ? follower.getLabels().getIndex(scan.version())
+                : null;
+    }
+
     private void scanExportOrEdges(Caller caller, GroupRequest.Scan scan) {
         LabelIndex index = follower.getLabels().getIndex(scan.version());
         try {
@@ -308,6 +315,13 @@ public final class ShardScanner {
                             caller,
                             index.listNodes(scan.getAfterVersion(), scan.version(), scan.position(), scan.limit()),
                             LabeledNode::encode);
+                case PROBED_NODES ->
+                    new ProbedNodeScan(
+                                    context,
+                                    () -> findIndex(scan),
+                                    scan,
+                                    keys -> sendSlice(caller, keys, (key, writer) -> writer.writeBytes(key)))
+                            .start();
                 case BARE_NODES ->
                     new BareNodeScan(
                                     log.getEdgeStore(),
@@ -349,9 +363,7 @@ public final class ShardScanner {
                             log.getBanDecisions(), scan, note -> sendSlice(caller, note, BanNote::encode));
                 case NOTED_BAN_CHANGES ->
                     BanChangeScan.readShard(
-                            () -> follower.hasApplied(scan.version())
-                                    ? follower.getLabels().getIndex(scan.version())
-                                    : null,
+                            () -> findIndex(scan),
                             log.getBanDecisions(),
                             scan,
                             changes -> sendSlice(caller, changes, BanChange::encode));
