@@ -396,7 +396,8 @@ public final class ImportCommand implements Callable<Integer> {
                                     writer,
                                     startVersion,
                                     resumableWriter != null && resumableWriter.getSkippedCount() > 0,
-                                    UndoAdvice.listInputArguments(command, files)));
+                                    UndoAdvice.listInputArguments(command, files),
+                                    sink.getBadRowCount() > 0));
             return sink;
         }
     }
@@ -522,7 +523,7 @@ public final class ImportCommand implements Callable<Integer> {
                 && writer.getSession().followsOlderExport()) {
             throw ImportReport.createEndedBlockError();
         }
-        report.checkBans(writer.getBlockedNodes().size());
+        report.checkBans(writer.getBlockedNodes().size(), writer.getUnorderedNodes());
     }
 
     private PrintWriter getOutputWriter() {

@@ -71,8 +71,15 @@ record ImportReport(RecordSink sink, ClusterWriter.Result result, PrintWriter ou
                         + " blocked those nodes here, unblock them and import it again, or restore it into a new cluster");
     }
 
-    /** Throws if the cluster lacks a ban of the input. A skipped unban approves nobody, so it is only printed. */
-    void checkBans(int blockedBanCount) {
+    /** Throws if the cluster lacks a ban of the input, or any row of unorderedNodes. An unban that yields to a newer ban is only printed. */
+    void checkBans(int blockedBanCount, Set<String> unorderedNodes) {
+        long unorderedCount =
+                result.skippedNodes().stream().filter(unorderedNodes::contains).count();
+        if (unorderedCount > 0) {
+            throw new IllegalArgumentException("did not store the ban state of " + formatCount(unorderedCount, "node")
+                    + ", because the cluster no longer has the version at which this import began, and cannot tell which"
+                    + " decision is newer; review the nodes above, and import their rows anew. The rest is imported");
+        }
         long count = countSkippedBans() + blockedBanCount;
         if (count > 0) {
             throw new IllegalArgumentException("did not store " + formatCount(count, "ban")

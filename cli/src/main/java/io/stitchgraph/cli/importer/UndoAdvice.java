@@ -4,6 +4,7 @@ import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.importer.file.InputFiles;
 import io.stitchgraph.importer.write.ClusterWriter;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,8 @@ import picocli.CommandLine.Model.OptionSpec;
 
 /** Prints the command that removes the edges that an import has added, and what else it matches or leaves. */
 record UndoAdvice(String connectionArguments, boolean hasBans, PrintWriter writer) {
+    private static final String PIPE_PLACEHOLDER = "INPUT";
+
     void printForLoad(String operationId, int partCount) {
         printCommand(
                 "load " + operationId,
@@ -27,7 +30,12 @@ record UndoAdvice(String connectionArguments, boolean hasBans, PrintWriter write
      * @param isResumed true if an earlier run has written some of the edges
      * @param inputArguments the input's options and files
      */
-    void printForWrites(ClusterWriter edgeWriter, long startVersion, boolean isResumed, List<String> inputArguments) {
+    void printForWrites(
+            ClusterWriter edgeWriter,
+            long startVersion,
+            boolean isResumed,
+            List<String> inputArguments,
+            boolean hasBadRows) {
         if (edgeWriter.getEdgeVersion() <= startVersion) {
             return;
         }
@@ -42,7 +50,14 @@ record UndoAdvice(String connectionArguments, boolean hasBans, PrintWriter write
                             .map(ConnectionOptions::quoteArgument)
                             .collect(Collectors.joining(" ", "edges ", "")),
                     "its versions may have edges of other writers, so this reads the same input again and removes all of"
-                            + " its edges, also those that were stored before");
+                            + " its edges, also those that were stored before"
+                            + (inputArguments.contains(PIPE_PLACEHOLDER)
+                                    ? "; replace " + PIPE_PLACEHOLDER + " by a file or a pipe with the same rows"
+                                    : "")
+                            + (inputArguments.contains(InputFiles.STANDARD_INPUT)
+                                    ? "; give it the same standard input"
+                                    : "")
+                            + (hasBadRows ? "; first delete the bad rows from the input" : ""));
         }
     }
 
@@ -65,11 +80,17 @@ record UndoAdvice(String connectionArguments, boolean hasBans, PrintWriter write
                 option.originalStringValues().forEach(value -> arguments.addAll(List.of(name, value)));
             }
         }
-        files.forEach(file -> arguments.add(
-                file.equals(InputFiles.STANDARD_INPUT)
-                        ? file
-                        : Path.of(file).toAbsolutePath().toString()));
+        files.forEach(file -> arguments.add(file.equals(InputFiles.STANDARD_INPUT) ? file : formatPath(Path.of(file))));
         return arguments;
+    }
+
+    /** A descriptor such as /dev/fd/63 is another file in another process. */
+    private static String formatPath(Path file) {
+        Path path = file.toAbsolutePath();
+        boolean isDescriptor = path.startsWith("/dev/fd") || path.startsWith("/dev/stdin") || path.startsWith("/proc");
+        return !isDescriptor && (Files.isRegularFile(path) || Files.isDirectory(path))
+                ? path.toString()
+                : PIPE_PLACEHOLDER;
     }
 
     /** The lines are comments, so that standard error stays a ban list that can be imported. */

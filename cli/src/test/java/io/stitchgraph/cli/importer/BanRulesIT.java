@@ -4,8 +4,12 @@ import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.client.Edge;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** No command may drop or lift a ban, or lose its time, without saying so. */
@@ -19,6 +23,53 @@ class BanRulesIT extends RestoreTestBase {
 
         assertThat(result.exitCode()).isZero();
         assertThat(result.error()).contains("lifted the ban of account:1").doesNotContain("ban of card:1");
+    }
+
+    @Test
+    void readsTheRemovalOfABannedNodeAsAnUnban() {
+        client.writeBans(List.of("account:1"), true);
+        runCommand(cluster, "remove", "nodes", "account:1", "--yes");
+
+        assertThat(client.readRestoreBans(List.of("account:1")).unbannedNodes()).containsExactly("account:1");
+    }
+
+    @Test
+    void importFailsIfARetentionMakesItSkipAnUnban() throws Exception {
+        client.writeBans(List.of("account:1"), true);
+        var isRetained = new AtomicBoolean();
+
+        var result = runIntercepted(
+                path -> {
+                    if (path.equals("/v1/bans") && !isRetained.getAndSet(true)) {
+                        long version = client.writeEdges(List.of(new Edge("account:2", "card:2")));
+                        client.awaitOperation(client.startRetention(version).operationId(), _ -> {});
+                    }
+                    return true;
+                },
+                writeFile(List.of("node,banned", "account:1,false")));
+
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.error()).contains("skipped account:1", "no longer has the version");
+    }
+
+    @Test
+    void undoOfAPipeWithABadRowSaysWhatItNeeds() throws Exception {
+        Path pipe = directory.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Thread.startVirtualThread(() -> {
+            try {
+                Files.writeString(pipe, "account:1,card:1\naccount:2,card:2\naccount:3,null\n");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+
+        var result = runIntercepted(
+                path -> !path.equals("/v1/edges") || client.writeEdges(List.of(new Edge("payer:1", "shop:1"))) > 0,
+                pipe.toString());
+
+        assertThat(result.error()).contains("remove edges INPUT ", "replace INPUT", "first delete the bad rows");
     }
 
     @Test

@@ -190,8 +190,9 @@ class RemovalClusterIT extends RestoreTestBase {
         assertThat(runSuccessfully(cluster, "import", edges).output()).startsWith("imported 1 edge ");
         assertThat(runSuccessfully(cluster, "import", "--bulk", "--json", edges).output())
                 .contains("\"edgeCount\":1,");
-        assertThat(runSuccessfully(cluster, "import", "--bans", bans).output())
-                .startsWith("imported 0 edges and 1 ban ");
+        var result = runImport("--bans", bans);
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.output()).startsWith("imported 0 edges and 1 ban ");
     }
 
     /** A resumed import looks up a sample of the earlier edges, of which every second one is absent here. */

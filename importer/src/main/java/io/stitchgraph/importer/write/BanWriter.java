@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -33,6 +34,9 @@ final class BanWriter {
     private final LongConsumer versionListener;
     private final Set<String> skippedNodes = new LinkedHashSet<>();
     private final Set<String> blockedNodes = new LinkedHashSet<>();
+
+    /** The skipped nodes whose opposite decision may be older than their row. The threads of the requests add them. */
+    private final Set<String> unorderedNodes = ConcurrentHashMap.newKeySet();
 
     BanWriter(StitchgraphClient listClient, StitchgraphClient exportClient, LongConsumer versionListener) {
         this.versionListener = versionListener;
@@ -113,6 +117,7 @@ final class BanWriter {
         Map<Boolean, List<String>> nodesByIsOpposed =
                 batch.nodes().stream().collect(Collectors.partitioningBy(opposedNodes::contains));
         List<String> skipped = new ArrayList<>(nodesByIsOpposed.getOrDefault(true, List.of()));
+        unorderedNodes.addAll(skipped);
         List<String> nodes = nodesByIsOpposed.getOrDefault(false, List.of());
         BanResult result = nodes.isEmpty()
                 ? new BanResult(0, List.of())
@@ -156,6 +161,10 @@ final class BanWriter {
                 .filter(node ->
                         bannedNodes.contains(node) != bans.getState(node).banned())
                 .toList();
+    }
+
+    Set<String> getUnorderedNodes() {
+        return unorderedNodes;
     }
 
     Set<String> getBlockedNodes() {

@@ -241,6 +241,11 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         return plainWriter.getSkippedCount() + exportWriter.getSkippedCount();
     }
 
+    /** Returns the nodes that were skipped only because the cluster has lost the version on which their rows are based. */
+    public Set<String> getUnorderedNodes() {
+        return banWriter.getUnorderedNodes();
+    }
+
     /** Returns the nodes whose bans were skipped, because they are blocked. */
     public Set<String> getBlockedNodes() {
         return banWriter.getBlockedNodes();

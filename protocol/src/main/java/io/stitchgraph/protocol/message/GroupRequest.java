@@ -53,7 +53,7 @@ public sealed interface GroupRequest extends Message
         }
     }
 
-    /** The response has, for each key, the versions of its last ban and its last unban request, or 0, as of at least version. It may lack a recent
+    /** The response has, for each key, the versions of its last ban and its last unban request or removal with its ban, or 0, as of at least version. It may lack a recent
      * request that changed nothing, unless awaitsLog is set. */
     record FindBanDecisions(long version, List<byte[]> keys, boolean awaitsLog) implements GroupRequest {
         public FindBanDecisions(long version, List<byte[]> keys) {

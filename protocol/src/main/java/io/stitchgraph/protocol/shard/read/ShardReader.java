@@ -74,7 +74,11 @@ public final class ShardReader {
             // The labels have every change up to version. Only the store has the requests that changed nothing.
             LabelIndex labels = follower.getLabels().getIndex(version);
             Map<ByteBuffer, BanDecision> changes = new HashMap<>();
-            search.keys().forEach(key -> changes.put(ByteBuffer.wrap(key), labels.findLastBanChanges(key, version)));
+            search.keys()
+                    .forEach(key -> changes.put(
+                            ByteBuffer.wrap(key),
+                            labels.findLastBanChanges(key, version)
+                                    .mergeWith(labels.findLastBanRemoval(key, version))));
             log.getBanDecisions()
                     .readDecisions(
                             changes.keySet().stream().map(ByteBuffer::array).toList(), stored -> {
