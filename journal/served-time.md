@@ -41,3 +41,14 @@ Its seeds with clock steps fail in 15 of 40 on the earlier code, and in 10 of 20
 
 - A downtime below a second later counted as drift, so an edge expired 0.1 s early. In such a term any lead is now a jump.
 - The term's first sample shared 100 ms with the last one of the previous term and replaced it. The jump was later put between them, and moved the older version too. Such a term now starts one interval later.
+
+## What an independent model-run test found in this design
+
+| Trigger | Cause | Fix |
+| --- | --- | --- |
+| A start on clocks that are ahead, then the finalization, then a stall or a second error: every edge expired | The folded jump counted as served, and without a median the wall clock's guard used the cluster's own time | The last median stays the guard. A contradicted gap is never counted, and is corrected as soon as offsets can be logged. |
+| A restart after a correction of 25 s misdated all versions since | A downtime of the same size undid the correction | Across terms only a correction of over a day is undone, and an undo can itself be reversed |
+| A standby's new leader understated the lag by the old one's clock error | Only wall clocks measured the time since the last entry | It adds its own monotonic time since it applied that entry |
+| A current standby refused reads after a backward step | The time stood still, so all increments had one time | It runs at half speed |
+
+The tests are `ClockStepTest.deletesNothingAfterTheFinalizationByAnErrorBeforeIt`, `keepsACorrectionThroughARestartOrARepeatOfTheError` and `StandbyLagTest`.

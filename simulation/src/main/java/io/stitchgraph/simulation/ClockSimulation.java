@@ -40,7 +40,7 @@ final class ClockSimulation {
             Fault.DELAYED_LINKS,
             Fault.ROLLING_RESTART);
 
-    /** A report that is delayed makes a median late, and the time then stands still. */
+    /** A report that is delayed makes a median late, and the time then runs at half speed. */
     private static final long TIME_TOLERANCE_MILLIS = FaultInjector.MAX_FAULT_MILLIS + 1_000;
 
     private static final Duration DELETION_TIMEOUT = Duration.ofSeconds(90);

@@ -153,6 +153,55 @@ class ClockStepTest {
         assertTimes(clocks, writes, 100);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void deletesNothingAfterTheFinalizationByAnErrorBeforeIt(boolean changesLeader) {
+        var clocks = ScriptedClocks.create(false);
+        clocks.setDuration(ofDays(30), EDGE_LIFETIME_DAYS, HISTORY_DAYS);
+        Write write = clocks.writeForSeconds(2);
+        clocks.restartAll(ofDays(4), ofDays(40));
+        clocks.writeForSeconds(4);
+        clocks.setErrors(ZERO);
+        clocks.writeForSeconds(10);
+        clocks.script.finalizeUpgrade();
+        clocks.writeForSeconds(2);
+        if (changesLeader) {
+            clocks.restartRootLeader();
+        }
+
+        clocks.script.cluster.getNetwork().setFilter((_, _, frame) -> !VersionTimeTest.hasClockReading(frame));
+        clocks.script.runFor(ofSeconds(4));
+        clocks.script.cluster.getNetwork().setFilter((_, _, _) -> true);
+        clocks.setErrors(ofDays(40));
+        clocks.writeForSeconds(5);
+        clocks.setErrors(ZERO);
+        clocks.writeForSeconds(5);
+
+        assertKept(clocks, List.of(write));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsACorrectionThroughARestartOrARepeatOfTheError(boolean repeatsError) {
+        var clocks = ScriptedClocks.create(true);
+        Duration error = ofSeconds(repeatsError ? 3600 : 25);
+        clocks.restartAll(ofSeconds(15), error);
+        clocks.writeForSeconds(2);
+        clocks.setErrors(ZERO);
+        Write write = clocks.writeForSeconds(40);
+
+        if (repeatsError) {
+            clocks.setErrors(error);
+            clocks.writeForSeconds(5);
+            clocks.setErrors(ZERO);
+        } else {
+            clocks.restartAll(ofSeconds(24), ZERO);
+        }
+        clocks.writeForSeconds(3);
+
+        assertTimes(clocks, List.of(write), 100);
+    }
+
     /** Samples are thinned by their age, and never across a downtime. */
     @Test
     void keepsTheResolutionOfTimesWhileAllClocksAreYearsAhead() {

@@ -48,10 +48,7 @@ class StandbyLagTest {
 
         clocks.script.runFor(ofSeconds(10));
 
-        // Where the cluster's time stands still, increments cannot be told apart.
-        boolean standsStill =
-                error.equals(ofSeconds(8)) || (!isFinalized && isCommon && error.equals(Duration.ofHours(1)));
-        assertLag(clocks, 10_000, standsStill ? 15_000 : 11_500);
+        assertLag(clocks, 10_000, 11_500);
     }
 
     @ParameterizedTest
@@ -80,6 +77,38 @@ class StandbyLagTest {
                 .isGreaterThanOrEqualTo(Duration.ofHours(1).toMillis());
         copyIncrements(clocks, 1);
         assertLag(clocks, 0, 1500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reportsTheLagAfterTheFailureOfALeaderWhoseClockWasAhead(boolean isFinalized) {
+        var clocks = ScriptedClocks.create(isFinalized);
+        clocks.setError(clocks.script.getLeaderId(ROOT), ofSeconds(9));
+        copyIncrements(clocks, 2);
+        long startMillis = clocks.getTrueMillis();
+        clocks.script.runFor(ofSeconds(8));
+
+        int leaderId = clocks.script.getLeaderId(ROOT);
+        clocks.setErrors(ZERO);
+        clocks.script.getServer(leaderId).crash();
+        clocks.script.runFor(ofSeconds(3));
+        clocks.script.cluster.startServer(leaderId);
+        clocks.script.cluster.waitUntilReady();
+        clocks.script.runFor(ofSeconds(1));
+
+        long minMillis = clocks.getTrueMillis() - startMillis + 800;
+        assertLag(clocks, minMillis, 3 * minMillis);
+    }
+
+    @Test
+    void keepsTheLagSmallWhileTheTimeWaitsForClocksThatWentBack() {
+        var clocks = ScriptedClocks.create(true);
+        copyIncrements(clocks, 1);
+        clocks.setErrors(ofSeconds(-30));
+
+        copyIncrements(clocks, 45);
+
+        assertLag(clocks, 900, 1500);
     }
 
     @Test

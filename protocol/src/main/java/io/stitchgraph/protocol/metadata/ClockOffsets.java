@@ -94,10 +94,19 @@ public record ClockOffsets(List<Entry> entries, List<Entry> overruled, long undo
         return new ClockOffsets(withOffset(startMillis, offsetMillis).entries(), present, newUndoDeadlineMillis);
     }
 
-    /** Returns the offsets before the last correction, or these if it cannot be undone at servedMillis. */
+    /** Returns the offsets with the overruled entries, which a second call reverses, or these if that is too late at servedMillis. */
     public ClockOffsets undoCorrection(long servedMillis) {
         return overruled.isEmpty() || servedMillis >= undoDeadlineMillis
                 ? this
-                : new ClockOffsets(overruled, List.of(), 0);
+                : new ClockOffsets(overruled, entries, undoDeadlineMillis);
+    }
+
+    /** Returns the sum of the decreases of the offset after servedMillis. Each takes back time that was logged as served. */
+    public long sumDecreasesMillis(long servedMillis) {
+        long sumMillis = 0;
+        for (int index = entries.size() - 1; index >= 0 && entries.get(index).startMillis() > servedMillis; index--) {
+            sumMillis += Math.max(0, getOffsetMillis(index - 1) - getOffsetMillis(index));
+        }
+        return sumMillis;
     }
 }

@@ -24,7 +24,7 @@ final class IncrementTimes {
 
     private long pendingMillis;
 
-    /** appliedMillis by the monotonic clock, which also runs while the cluster's time stands still. */
+    /** appliedMillis by the monotonic clock, which also runs while the cluster's time is slowed. */
     private long appliedNanos;
 
     private ImportState lastImports;
@@ -36,6 +36,11 @@ final class IncrementTimes {
         lastImports = state.getImports();
         setAppliedMillis(lastImports.applied().timeMillis());
         pendingMillis = lastImports.pending().timeMillis();
+        // The wall clocks of two leaders may differ, so they need not show the time since the last entry.
+        long loggedAgeNanos = (state.getTimes().getLastMillis() - appliedMillis) * MILLISECOND;
+        if (appliedMillis != 0 && state.getTimeEntryNanos() - loggedAgeNanos - appliedNanos < 0) {
+            appliedNanos = state.getTimeEntryNanos() - loggedAgeNanos;
+        }
     }
 
     /** Returns step as it is logged. A readTimeMillis in the future comes from a clock that has since been corrected. */
@@ -100,7 +105,7 @@ final class IncrementTimes {
 
     private void setAppliedMillis(long servedMillis) {
         appliedMillis = servedMillis;
-        long ageMillis = servedMillis == 0 ? 0 : times.readServedMillis() - servedMillis;
+        long ageMillis = servedMillis == 0 ? 0 : times.computeAgeMillis(servedMillis);
         appliedNanos = context.getNanoTime() - ageMillis * MILLISECOND;
     }
 

@@ -71,6 +71,17 @@ final class ServedClock {
     /** The sum of the steps that this term has seen and folded, which no deletion counts. */
     private long foldedMillis;
 
+    /** The largest gap between folded samples that the clocks have contradicted in this term, which no deletion counts either. */
+    private long doubtedMillis;
+
+    /** How far the last median was ahead of the cluster's time. */
+    private long medianStepMillis;
+
+    /** The last served time at which it ran at half speed, and the part of a millisecond that it has left over. */
+    private long slowedMillis;
+
+    private long slowedRemainder;
+
     /** Whether a clock has differed from the log before the first median of this term. */
     private boolean hasStepped;
 
@@ -125,14 +136,20 @@ final class ServedClock {
     /** Returns the last served time that is durationMillis ago by both the monotonic clocks and the wall clock. */
     long computeCutoffMillis(long durationMillis) {
         long termMillis = (updateNanos - termStartNanos) / MILLISECOND;
-        long nowMillis = isFinalized() || termMillis >= Math.min(durationMillis, PROBATION.toMillis())
-                ? Math.min(servedMillis, monotonicMillis) - foldedMillis
-                : settledMillis + termMillis;
-        long epochMillis = isConfirmed && reading.support() != Support.MAJORITY
-                ? offsets.toEpochMillis(servedMillis)
-                : reading.epochMillis();
-        long cutoffMillis = nowMillis - durationMillis;
+        boolean isSettled = isFinalized() || termMillis >= Math.min(durationMillis, PROBATION.toMillis());
+        long cutoffMillis =
+                (isSettled ? Math.min(servedMillis, monotonicMillis) : settledMillis + termMillis) - durationMillis;
+        long decreaseMillis = Math.max(
+                offsets.sumDecreasesMillis(cutoffMillis),
+                offsets.undoCorrection(servedMillis).sumDecreasesMillis(cutoffMillis));
+        cutoffMillis -= Math.max(Math.max(foldedMillis, doubtedMillis), decreaseMillis);
+        long epochMillis = offsets.toEpochMillis(monotonicMillis) + medianStepMillis;
         return cutoffMillis - Math.max(0, offsets.toEpochMillis(cutoffMillis) - (epochMillis - durationMillis));
+    }
+
+    /** Returns an upper bound on the monotonic time since the served time earlierMillis of this term. */
+    long computeAgeMillis(long earlierMillis) {
+        return (servedMillis - earlierMillis) * (earlierMillis <= slowedMillis ? 2 : 1);
     }
 
     /** Reads the clocks. Every getter reflects the last call. */
@@ -162,8 +179,12 @@ final class ServedClock {
             handleClockBehind(epochMillis, elapsedMillis, hasMajority);
         } else {
             behindDurationMillis = 0;
+            boolean isBehind = computeStepMillis(epochMillis) < -MAX_DRIFT_MILLIS;
+            if (isBehind) {
+                runAtHalfSpeed(elapsedMillis);
+            }
             servedMillis = Math.max(servedMillis, epochMillis - offsets.getLastOffsetMillis());
-            if (computeStepMillis(epochMillis) < -MAX_DRIFT_MILLIS || (hasMajority && !isConfirmed)) {
+            if (isBehind || (hasMajority && !isConfirmed)) {
                 monotonicMillis = servedMillis;
             }
             isConfirmed |= hasMajority;
@@ -174,6 +195,9 @@ final class ServedClock {
             foldJump();
             isConfirmed = true;
             hasTime = true;
+        }
+        if (hasMajority || (!isConfirmed && reading.support() == Support.HALF)) {
+            medianStepMillis = computeStepMillis(epochMillis);
         }
     }
 
@@ -199,19 +223,38 @@ final class ServedClock {
         return epochMillis - offsets.getLastOffsetMillis() - monotonicMillis;
     }
 
-    private void addJump(long epochMillis) {
+    /** Returns true if the clocks have stepped to the overruled offsets, which then apply again. */
+    private boolean undoCorrection(long epochMillis) {
         ClockOffsets restored = offsets.undoCorrection(servedMillis);
-        long correctionMillis = restored.getLastOffsetMillis() - offsets.getLastOffsetMillis();
-        long restMillis = computeStepMillis(epochMillis) - correctionMillis;
-        // The rest may be the downtime of a restart.
-        if (correctionMillis > 0
-                && restMillis >= -TOLERANCE_MILLIS
-                && restMillis <= TOLERANCE_MILLIS + correctionMillis / 100) {
-            LOGGER.warn("The servers' clocks have returned to the times from before their correction, which is undone");
-            offsets = restored;
-            if (restMillis <= MAX_DRIFT_MILLIS) {
-                return;
-            }
+        long changeMillis = restored.getLastOffsetMillis() - offsets.getLastOffsetMillis();
+        long restMillis = computeStepMillis(epochMillis) - changeMillis;
+        // An ordinary downtime looks like a small step forward. The rest of a large one may be the downtime of a
+        // restart.
+        boolean isStep = isConfirmed || changeMillis < 0 || changeMillis >= MAX_UNDO_MILLIS;
+        if (!isStep
+                || Math.abs(changeMillis) <= TOLERANCE_MILLIS
+                || restMillis < -2 * MAX_DRIFT_MILLIS
+                || restMillis > 2 * MAX_DRIFT_MILLIS + Math.abs(changeMillis) / 100) {
+            return false;
+        }
+        LOGGER.warn(
+                "The servers' clocks have returned to the times that a correction had overruled, which apply again");
+        offsets = restored;
+        return true;
+    }
+
+    /** The time keeps advancing, so that versions and increments can be told apart. */
+    private void runAtHalfSpeed(long elapsedMillis) {
+        slowedRemainder += Math.min(elapsedMillis, MAX_DRIFT_MILLIS);
+        servedMillis += slowedRemainder / 2;
+        slowedRemainder %= 2;
+        monotonicMillis = servedMillis;
+        slowedMillis = servedMillis;
+    }
+
+    private void addJump(long epochMillis) {
+        if (undoCorrection(epochMillis) && computeStepMillis(epochMillis) <= MAX_DRIFT_MILLIS) {
+            return;
         }
         if (isConfirmed) {
             servedMillis = Math.max(servedMillis + 1, monotonicMillis);
@@ -225,7 +268,7 @@ final class ServedClock {
         offsets = offsets.withOffset(isConfirmed ? servedMillis : termStartMillis, epochMillis - monotonicMillis);
     }
 
-    /** The cluster's time first runs on, which is exact if the step is an error, and later stands still until the clocks reach it. */
+    /** The cluster's time first runs on, which is exact if the step is an error, and later at half speed until the clocks reach it. */
     private void handleClockBehind(long epochMillis, long elapsedMillis, boolean hasMajority) {
         if (hasMajority) {
             if (behindDurationMillis == 0 && elapsedMillis > 0) {
@@ -235,7 +278,7 @@ final class ServedClock {
                         Instant.ofEpochMilli(offsets.toEpochMillis(monotonicMillis)));
             }
             behindDurationMillis += elapsedMillis;
-            if (correctJump(epochMillis) || correctFoldedJump(epochMillis)) {
+            if (undoCorrection(epochMillis) || correctJump(epochMillis) || correctFoldedJump(epochMillis)) {
                 LOGGER.warn(
                         "The times since the clocks jumped ahead are corrected to end at {}",
                         Instant.ofEpochMilli(epochMillis));
@@ -247,7 +290,7 @@ final class ServedClock {
         if (behindDurationMillis < -computeStepMillis(epochMillis)) {
             servedMillis = Math.max(servedMillis, monotonicMillis);
         } else {
-            monotonicMillis = servedMillis;
+            runAtHalfSpeed(elapsedMillis);
         }
     }
 
@@ -282,7 +325,7 @@ final class ServedClock {
         return true;
     }
 
-    /** A folded jump is a gap between two samples, and so is a time without writes. The clock must therefore pass its probation. */
+    /** A folded jump is a gap between two samples, and so is a time without writes. A correction that cannot be undone therefore waits for the probation. */
     private boolean correctFoldedJump(long epochMillis) {
         TimeSamples samples = state.getTimes().getSamples();
         VersionTime before = samples.findLast(sample -> offsets.toEpochMillis(sample.epochMillis()) <= epochMillis);
@@ -294,9 +337,12 @@ final class ServedClock {
         long startMillis = after == null ? servedMillis : after.epochMillis();
         long behindMillis = -computeStepMillis(epochMillis);
         boolean hasReturned = Math.abs(behindMillis - foldedMillis) <= TOLERANCE_MILLIS;
-        if (!hasReturned
-                && (behindDurationMillis < servedMillis - startMillis - behindDurationMillis + PROBATION.toMillis()
-                        || startMillis + epochMillis - monotonicMillis < offsets.toEpochMillis(before.epochMillis()))) {
+        if (!hasReturned && startMillis + epochMillis - monotonicMillis < offsets.toEpochMillis(before.epochMillis())) {
+            return false;
+        }
+        doubtedMillis = Math.max(doubtedMillis, hasReturned ? 0 : behindMillis);
+        long overruledMillis = servedMillis - startMillis - behindDurationMillis;
+        if (!hasReturned && behindDurationMillis < overruledMillis + (isFinalized() ? 0 : PROBATION.toMillis())) {
             return false;
         }
         if (isFinalized()) {
@@ -304,9 +350,14 @@ final class ServedClock {
                     offsets.withCorrection(startMillis, epochMillis - monotonicMillis, servedMillis + MAX_UNDO_MILLIS);
             return true;
         }
-        // The next entry clamps the logged times if they are over a day ahead. Otherwise they stand still.
+        // The next entry clamps the logged times if they are over a day ahead. Otherwise the time runs at half speed.
         long minMillis = Math.max(epochMillis, state.getTimes().computeMinMillis(epochMillis));
+        if (monotonicMillis - minMillis <= TOLERANCE_MILLIS) {
+            behindDurationMillis = Math.max(behindDurationMillis, behindMillis);
+            return false;
+        }
         foldedMillis = Math.max(0, foldedMillis - (monotonicMillis - minMillis));
+        doubtedMillis = Math.max(0, doubtedMillis - (monotonicMillis - minMillis));
         behindDurationMillis = minMillis - epochMillis;
         servedMillis = minMillis;
         monotonicMillis = minMillis;

@@ -39,6 +39,9 @@ public final class VersionTimes {
     /** An idle leader logs the served time this often, so a change of the leader loses no more of it. */
     static final long MAX_IDLE_MILLIS = 60_000;
 
+    /** A standby's lag can lack the time since the last entry if all of the root's replicas restart. */
+    private static final long MAX_STANDBY_IDLE_MILLIS = 1000;
+
     /** With a short lifetime or history, it does so this many times in that duration. */
     private static final int IDLE_ENTRIES_PER_DURATION = 20;
 
@@ -231,7 +234,7 @@ public final class VersionTimes {
         return Stream.of(Setting.EDGE_LIFETIME_DAYS, Setting.HISTORY_DAYS)
                 .flatMapToLong(setting -> state.getSettings().findMillis(setting).stream())
                 .map(durationMillis -> durationMillis / IDLE_ENTRIES_PER_DURATION)
-                .reduce(MAX_IDLE_MILLIS, Math::min);
+                .reduce(state.getImports().isReadOnly() ? MAX_STANDBY_IDLE_MILLIS : MAX_IDLE_MILLIS, Math::min);
     }
 
     private long getLastLoggedVersion() {
@@ -244,6 +247,12 @@ public final class VersionTimes {
     long readServedMillis() {
         clock.update();
         return clock.getServedMillis();
+    }
+
+    /** Returns an upper bound on the monotonic time since servedMillis, without the downtimes. */
+    long computeAgeMillis(long servedMillis) {
+        clock.update();
+        return clock.computeAgeMillis(servedMillis);
     }
 
     long toServedMillis(long epochMillis) {

@@ -79,6 +79,7 @@ public final class RootState {
     private Placement placement;
     private long version;
     private long windowBytes;
+    private long timeEntryNanos;
     private int pendingCount;
     private @Nullable String mismatch;
 
@@ -92,6 +93,7 @@ public final class RootState {
         metadata = stored.metadata();
         shipping = stored.shipping();
         times = stored.times();
+        timeEntryNanos = context.getNanoTime();
         placement = stored.placement();
         version = stored.version();
         if (metadata.getClusterVersion() > 0) {
@@ -128,6 +130,11 @@ public final class RootState {
 
     public TimeState getTimes() {
         return times;
+    }
+
+    /** Returns when this replica applied the last entry with a time, or else was restored. It is not replicated. */
+    public long getTimeEntryNanos() {
+        return timeEntryNanos;
     }
 
     public long getVersion() {
@@ -282,8 +289,10 @@ public final class RootState {
                 case RootCommand.ShardProgress progress ->
                     getBacklog(progress.shardId()).trim(progress.retainedVersion(), progress.loggedCutIndex());
                 case RootCommand.ShippingProgress progress -> shipping.applyProgress(progress);
-                case RootCommand.RecordTimes record ->
+                case RootCommand.RecordTimes record -> {
                     times.applyCommand(record, previousVersion, version, getClusterVersion());
+                    timeEntryNanos = context.getNanoTime();
+                }
                 case RootCommand.SetClockOffsets(ClockOffsets offsets) ->
                     times.getSamples().setOffsets(offsets);
                 case RootCommand.SetPlacement change -> placement = change.placement();
