@@ -13,4 +13,4 @@ allow for.
 
 **Cost.** The first calls after a revocation wait for a handshake.
 
-**Test.** `test_hedges_to_another_server_than_the_silent_one`, `test_retries_with_a_rotated_token`
+**Test.** `test_closes_the_second_stream_to_a_server_that_answers_again`, `test_retries_with_a_rotated_token`

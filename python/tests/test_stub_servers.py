@@ -4,6 +4,7 @@ import asyncio
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -12,15 +13,19 @@ import pytest
 from stitchgraph import AsyncClient, Client, ClientOptions, SearchLimits, StitchgraphError, UnknownOutcomeError
 from stitchgraph._schema import stitchgraph_pb2 as schema
 
+STALL = object()
+
 
 class StubServer:
-    """Answers with the items of `responses`, where None is no answer, and then with version 1."""
+    """Answers with the items of `responses`, and then with version 1. None is no answer, and STALL a late one."""
 
     def __init__(self, cluster_id, responses=()):
         self.cluster_id = cluster_id
         self.responses = list(responses)
         self.requests = []
         self.authorizations = []
+        self.ended_stream_count = 0
+        self.stall_end = threading.Event()
         self.has_request = threading.Event()
         handler = grpc.stream_stream_rpc_method_handler(
             self.answer_requests, schema.Request.FromString, schema.Response.SerializeToString
@@ -32,6 +37,7 @@ class StubServer:
 
     def answer_requests(self, requests, context):
         self.authorizations.append(dict(context.invocation_metadata()).get("authorization"))
+        context.add_callback(self.count_ended_stream)
         yield schema.Response(routing=schema.Routing(cluster_id=self.cluster_id))
         for request in requests:
             self.requests.append(request)
@@ -40,8 +46,21 @@ class StubServer:
                 request.WhichOneof("call"), "components"
             )
             fields = self.responses.pop(0) if self.responses else {result_field: {"version": 1}}
+            if fields is STALL:
+                self.stall_end.wait(30)
+                fields = {result_field: {"version": 1}}
             if fields is not None:
                 yield schema.Response(id=request.id, **fields)
+
+    def count_ended_stream(self):
+        self.ended_stream_count += 1
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 20
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
 
 
 def create_error(code):
@@ -209,16 +228,15 @@ def test_retries_with_a_rotated_token(start_stub):
     assert stub.authorizations == ["Bearer old", "Bearer new"]
 
 
-def test_hedges_to_another_server_than_the_silent_one(start_stub):
-    stubs = [start_stub("ours"), start_stub("ours")]
+def test_closes_the_second_stream_to_a_server_that_answers_again(start_stub):
+    stub = start_stub("ours", [STALL, STALL])
 
-    with Client([stub.url for stub in stubs], ClientOptions(failover_delay_seconds=0.4)) as client:
-        while not all(stub.requests for stub in stubs):
-            client.read_version()
-        # Each silence opens a further stream to the first server.
-        stubs[0].responses = [None] * 100
-        for _ in range(8):
-            assert client.read_version() == 1
+    with Client(stub.url) as client, ThreadPoolExecutor(1) as executor:
+        read = executor.submit(client.read_version, timeout_seconds=30)
+        wait_until(lambda: len(stub.requests) == 2)
+        stub.stall_end.set()
+        assert read.result() == 1
+        wait_until(lambda: stub.ended_stream_count == 1)
 
 
 def test_new_client_after_a_fork_names_the_fork(start_stub):
