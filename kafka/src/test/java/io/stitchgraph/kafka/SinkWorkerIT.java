@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,13 +26,17 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The plugin archive in a real worker, with the connectors of docs/kafka.md, a real broker and a secured cluster. */
 @Timeout(400)
@@ -149,6 +154,45 @@ class SinkWorkerIT {
         waitForFailure("refused", "errors.deadletterqueue.topic.name");
         assertThat(broker.readCommittedCount("refused")).isOne();
         worker.sendUntilAccepted("DELETE", "/connectors/refused", "");
+    }
+
+    @Test
+    void ignoresAbortedTransaction() throws Exception {
+        assertThat(storesAbortedEdge("committed", worker.createConfig("payments", "committed")))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionFailedError.class,
+            value = "a sink can neither set nor see the isolation level of its consumer")
+    void ignoresAbortedTransactionWithoutIsolationLevel() throws Exception {
+        ObjectNode config = worker.createConfig("payments", "uncommitted");
+        config.remove(SinkConfig.ISOLATION_LEVEL);
+        assertThat(storesAbortedEdge("uncommitted", config)).isFalse();
+    }
+
+    private static boolean storesAbortedEdge(String topic, ObjectNode config) throws Exception {
+        String payment = "{\"account_id\": \"" + topic + "\", \"card_id\": \"%s\"}";
+        broker.createTopic(topic, 1);
+        try (var producer = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", broker.address, "transactional.id", topic),
+                new StringSerializer(),
+                new StringSerializer())) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(topic, payment.formatted("aborted-" + topic)))
+                    .get();
+            producer.abortTransaction();
+        }
+        broker.writeValues(topic, payment.formatted("kept-" + topic));
+        worker.putConnector(topic, config.put("tasks.max", "1"));
+        // The abort's marker has an offset too, before or after the last record.
+        ChildProcess.waitUntil("both records are committed", () -> broker.readCommittedCount(topic) >= 2);
+        ChildProcess.waitUntil(
+                "the last edge is stored", () -> cluster.isConnected("account:" + topic, "card:kept-" + topic));
+        worker.sendUntilAccepted("DELETE", "/connectors/" + topic, "");
+        return cluster.isConnected("account:" + topic, "card:aborted-" + topic);
     }
 
     @Test

@@ -117,6 +117,7 @@ public final class RemoveCommand {
             Set<String> nodes = new LinkedHashSet<>(arguments);
             if (!files.isEmpty()) {
                 input.isBanList = true;
+                input.isRemovalList = true;
                 RecordSink sink = runner.readFiles(files, input, _ -> {
                     throw new IOException("a list of nodes must have no edge");
                 });

@@ -54,6 +54,8 @@ class CommandReportsIT extends RestoreTestBase {
         var removal = runSuccessfully(cluster, "remove", "nodes", "--file", file, "--banned-column", "", "--yes");
         assertThat(removal.output()).startsWith("removed 2 edges and 2 nodes");
         assertThat(removal.error()).containsOnlyOnce("did not exist").contains("acount:3 did not exist");
+        runSuccessfully(
+                cluster, "remove", "nodes", "--file", writeFile(List.of("node,status", "card:1,deleted")), "--yes");
     }
 
     @Test

@@ -49,6 +49,7 @@ final class BanStateSearch {
         long trueCount;
         long falseCount;
         boolean hasOtherDigits;
+        boolean hasUnban;
         boolean hasEndedBan;
 
         Column(String path, boolean isNote) {
@@ -64,8 +65,8 @@ final class BanStateSearch {
             Boolean state = BooleanCells.parseBanState(cell);
             String words = ColumnWords.joinWords(cell);
             firstValue = firstValue == null ? words : firstValue;
-            hasEndedBan |= (Boolean.FALSE.equals(state) && words.startsWith("unb"))
-                    || isEndTimeName
+            hasUnban |= Boolean.FALSE.equals(state) && words.startsWith("unb");
+            hasEndedBan |= isEndTimeName
                     || (!isNote && ENDED_STATES.contains(words))
                     || (isStateName && AMBIGUOUS_ENDED_STATES.contains(words))
                     || (comparesValues && !words.equals(firstValue));
@@ -75,9 +76,10 @@ final class BanStateSearch {
             hasOtherDigits = hasOtherDigits || (state == null && FieldShapes.hasDigit(cell));
         }
 
-        boolean mayHoldStates() {
+        boolean mayHoldStates(boolean countsWords) {
             long stateCount = trueCount + falseCount;
-            return hasEndedBan
+            return hasUnban
+                    || (countsWords && hasEndedBan)
                     || (falseCount > 0
                             && !hasOtherDigits
                             && valueCount - stateCount <= Math.min(MAX_WORDS_AMONG_STATES, stateCount));
@@ -128,7 +130,7 @@ final class BanStateSearch {
 
     /** optionValue is null if no option can select the column. */
     private void checkColumn(Column column, String description, @Nullable String optionValue) throws InputException {
-        if (column.mayHoldStates()) {
+        if (column.mayHoldStates(!options.isRemovalList)) {
             boolean isReadable = optionValue != null && column.trueCount + column.falseCount > 0;
             throw table.createError(description + " holds booleans or states, and may say which nodes are banned; "
                     + (isReadable ? "pass --banned-column " + optionValue : "keep only the rows of banned nodes")

@@ -190,6 +190,9 @@ public final class InputOptions {
             description = "State that no shard is missing once these exports of release 0.3.0 are loaded.")
     public boolean completesRestore;
 
+    /** True if a list names nodes to remove, so that a word such as "deleted" in it ends no ban. */
+    public boolean isRemovalList;
+
     /** True if an input may pause for any time, so that its sample cannot wait for more lines. */
     public boolean isFeed;
 

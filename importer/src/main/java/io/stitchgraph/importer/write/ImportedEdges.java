@@ -7,6 +7,7 @@ import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.client.VersionedEdge;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -14,6 +15,9 @@ import java.util.stream.LongStream;
 final class ImportedEdges {
     /** Bounds the memory, at 8 bytes for each edge, and the time of {@link #containsAllNewEdges}. */
     private static final int MAX_EDGE_COUNT = 2_000_000;
+
+    /** The read needs every shard, and the import, which has succeeded, must not wait long for one that is down. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -35,8 +39,8 @@ final class ImportedEdges {
             return false;
         }
         long[] sortedHashes = hashes.build().sorted().toArray();
-        try (ExportReader records =
-                client.openIncrement(afterVersion, null, IncrementPart.TAIL, ReadMode.pinned(toVersion))) {
+        try (ExportReader records = client.withTimeout(READ_TIMEOUT)
+                .openIncrement(afterVersion, null, IncrementPart.TAIL, ReadMode.pinned(toVersion))) {
             while (records.hasNext()) {
                 if (records.next() instanceof VersionedEdge edge
                         && Arrays.binarySearch(sortedHashes, hashEdge(edge.source(), edge.target(), edge.type())) < 0) {
