@@ -1,5 +1,6 @@
 package io.stitchgraph.simulation;
 
+import io.stitchgraph.core.BanNote;
 import static io.stitchgraph.simulation.ForcedVerificationTest.restartServers;
 import static io.stitchgraph.simulation.ForcedVerificationTest.startAndForce;
 import static io.stitchgraph.simulation.ForcedVerificationTest.wipeServers;
@@ -69,6 +70,21 @@ class SalvageTest {
         restartServers(script, script.getReplicaIds(0));
         script.runFor(Duration.ofSeconds(3));
         assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
+    }
+
+    @Test
+    void hasTheTimesOfBansWhileTheRootServes() {
+        startCluster(1);
+        writeBan("early", true);
+        script.runFor(Duration.ofSeconds(2));
+        int survivorId = script.getLeaderId(0);
+        script.getServer(survivorId).losePower();
+        loseWrite(survivorId, Duration.ofSeconds(3));
+        
+        assertThat(readChunks(script, gatewayId, 0, ReadMode.FRESH))
+                .flatMap(ExportChunk::banTimes)
+                .isNotEmpty()
+                .doesNotContain(BanNote.NO_TIME);
     }
 
     @Test

@@ -20,7 +20,7 @@ public final class BanSet {
      * What the input says about one node.
      *
      * @param listRow the deciding row of the ban lists
-     * @param exportBan the node's last change in the last export in which that is a ban
+     * @param exportBan the newest of the node's last changes in the exports that is a ban
      * @param hasExportUnban true if its last change in some export is an unban
      * @param createsNode true if the node must exist even if it ends unbanned
      */
@@ -47,7 +47,9 @@ public final class BanSet {
         private State mergeWith(State later) {
             return new State(
                     later.listRow != null ? later.listRow : listRow,
-                    later.exportBan != null ? later.exportBan : exportBan,
+                    exportBan == null || later.exportBan == null
+ ? (exportBan == null ? later.exportBan : exportBan)
+ : NEWEST_BAN.apply(exportBan, later.exportBan),
                     hasExportUnban || later.hasExportUnban,
                     createsNode || later.createsNode);
         }
@@ -56,6 +58,10 @@ public final class BanSet {
     /** The lines of an export have no order. */
     private static final BinaryOperator<BanChange> LAST_CHANGE =
             BinaryOperator.maxBy(Comparator.comparingLong(BanChange::version).thenComparing(BanChange::banned));
+
+    /** A salvage can have the same ban as an export, without its time. */
+    private static final BinaryOperator<BanChange> NEWEST_BAN = BinaryOperator.maxBy(
+            Comparator.comparingLong(BanChange::version).thenComparing(change -> change.time() != null));
 
     private final Map<String, State> states = new LinkedHashMap<>();
     private final Map<String, BanChange> openExportChanges = new LinkedHashMap<>();

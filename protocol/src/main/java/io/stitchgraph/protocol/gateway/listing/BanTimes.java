@@ -17,9 +17,12 @@ import java.util.List;
 final class BanTimes extends Request<List<Long>> {
     private final Services services;
     private final List<BanChange> changes;
+    private final long maxVersion;
 
-    BanTimes(Services services, List<BanChange> changes, Callback<List<Long>> callback) {
+    /** A change after maxVersion, which only a salvage has, may be unknown to the root and gets no time from it. */
+    BanTimes(Services services, List<BanChange> changes, long maxVersion, Callback<List<Long>> callback) {
         super(callback);
+        this.maxVersion = maxVersion;
         this.services = services;
         this.changes = changes;
     }
@@ -27,7 +30,7 @@ final class BanTimes extends Request<List<Long>> {
     @Override
     public void start() {
         List<Long> versions = changes.stream()
-                .filter(change -> change.note().originalMillis() == BanNote.NO_TIME)
+                .filter(this::needsTime)
                 .map(BanChange::version)
                 .distinct()
                 .sorted()
@@ -37,10 +40,14 @@ final class BanTimes extends Request<List<Long>> {
                 this,
                 versions,
                 times -> complete(changes.stream()
-                        .map(change -> change.note().originalMillis() != BanNote.NO_TIME
+                        .map(change -> !needsTime(change)
                                 ? change.note().originalMillis()
                                 : roundUp(times.get(Collections.binarySearch(versions, change.version()))))
                         .toList()));
+    }
+
+    private boolean needsTime(BanChange change) {
+        return change.note().originalMillis() == BanNote.NO_TIME && change.version() <= maxVersion;
     }
 
     private static long roundUp(long epochMillis) {

@@ -123,6 +123,7 @@ public final class Listings {
         read.startChild(new BanTimes(
                 services,
                 changes,
+                page.stamp().version(),
                 Callback.create(
                         times -> {
                             List<BanEvent> events = IntStream.range(0, changes.size())
@@ -244,7 +245,7 @@ public final class Listings {
             shardId = origin.originId();
         }
         var slice = new ScanSlice(services, read, shardId, scan, mayBeEmpty(position) ? 0 : scan.limit(), response -> {
-            if (position.section() == Section.BAN_CHANGES) {
+            if (position.section() == Section.BAN_CHANGES || position.section() == Section.SALVAGE) {
                 addTimes(read, position, decodeChunk(position, response.payload()));
             } else {
                 read.finish(_ -> decodeChunk(position, response.payload()));
@@ -263,7 +264,7 @@ public final class Listings {
                         read.fail(code, message);
                     }
                 });
-        read.startChild(new BanTimes(services, chunk.banChanges(), onTimes));
+        read.startChild(new BanTimes(services, chunk.banChanges(), position.version(), onTimes));
     }
 
     /** Most sections of an increment's head have few items or none, so their first scans need not wait for each other. */
