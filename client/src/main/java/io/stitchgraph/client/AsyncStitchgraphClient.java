@@ -488,6 +488,10 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return sendStatusRequest(Request.createGet("/v1/status").withServer(ClientOptions.normalizeUrl(server)));
     }
 
+    public CompletableFuture<AccessSettings> getAccessSettings() {
+        return sendGet(() -> "/v1/admin/access-settings", AccessSettings::decode);
+    }
+
     public CompletableFuture<AccessSettings> getAccessSettings(URI server) {
         return send(
                 Request.createGet("/v1/admin/access-settings").withServer(ClientOptions.normalizeUrl(server)),

@@ -530,6 +530,11 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return status;
     }
 
+    /** Returns the access settings of any one server. It needs the admin role. */
+    public AccessSettings getAccessSettings() {
+        return transport.await(async::getAccessSettings);
+    }
+
     /** Returns the view of any one server. */
     public ClusterStatus getStatus() {
         return transport.await(async::getStatus);

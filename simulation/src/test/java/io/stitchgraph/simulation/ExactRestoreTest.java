@@ -8,7 +8,6 @@ import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
-import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ImportState;
@@ -183,21 +182,6 @@ class ExactRestoreTest {
                 "restore " + restoreId,
                 serverId,
                 TIMEOUT_MILLIS,
-                (service, callback) -> request.accept(service, new Callback<>() {
-                    @Override
-                    public void handleSuccess(T result) {
-                        callback.handleSuccess(result);
-                    }
-
-                    @Override
-                    public void handleFailure(ErrorCode code, String message) {
-                        callback.handleFailure(code, message);
-                    }
-
-                    @Override
-                    public long getRestoreId() {
-                        return restoreId;
-                    }
-                }));
+                (service, callback) -> request.accept(service, new TaggedCallback<>(callback, 0, restoreId)));
     }
 }

@@ -111,7 +111,7 @@ class LargeWriteTest {
                 "write",
                 gatewayId,
                 TIMEOUT_MILLIS,
-                (service, callback) -> request.accept(service, addImportId(callback)));
+                (service, callback) -> request.accept(service, new TaggedCallback<>(callback, importId, 0)));
 
         script.runFor(Duration.ofMillis(500));
         assertThat(readSize(earlyKey, script.cluster.getStatuses().getFirst().version()))
@@ -153,24 +153,5 @@ class LargeWriteTest {
                 .nodes()
                 .getFirst()
                 .size();
-    }
-
-    private <T> Callback<T> addImportId(Callback<T> callback) {
-        return new Callback<>() {
-            @Override
-            public void handleSuccess(T result) {
-                callback.handleSuccess(result);
-            }
-
-            @Override
-            public void handleFailure(ErrorCode code, String message) {
-                callback.handleFailure(code, message);
-            }
-
-            @Override
-            public long getImportId() {
-                return importId;
-            }
-        };
     }
 }

@@ -1,6 +1,5 @@
 package io.stitchgraph.simulation;
 
-import io.stitchgraph.core.BanNote;
 import static io.stitchgraph.simulation.ForcedVerificationTest.restartServers;
 import static io.stitchgraph.simulation.ForcedVerificationTest.startAndForce;
 import static io.stitchgraph.simulation.ForcedVerificationTest.wipeServers;
@@ -8,9 +7,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BanNote;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.OperationTable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -80,11 +83,35 @@ class SalvageTest {
         int survivorId = script.getLeaderId(0);
         script.getServer(survivorId).losePower();
         loseWrite(survivorId, Duration.ofSeconds(3));
-        
+
         assertThat(readChunks(script, gatewayId, 0, ReadMode.FRESH))
                 .flatMap(ExportChunk::banTimes)
                 .isNotEmpty()
                 .doesNotContain(BanNote.NO_TIME);
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "a salvage applies only the rules that its shard has")
+    void omitsEdgeOfRemovalThatTheShardHasLost() {
+        startCluster(1);
+        int survivorId = script.getLeaderId(0);
+        writeEdges("removed", 1);
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(survivorId).losePower();
+        var request = new RemovalRequest(
+                new RemovalRequest.Nodes(Keys.encodeKeys(List.copyOf(expected.sources())), false), false, false);
+        script.client.<OperationStatus>retryCall(() -> script.client.sendUncheckedCall(
+                "removal",
+                gatewayId,
+                TIMEOUT_MILLIS,
+                (service, callback) -> service.getOperations().startRemoval("r", request, TIMEOUT_MILLIS, callback)));
+        script.runFor(Duration.ofSeconds(20));
+        loseWrite(survivorId, Duration.ofSeconds(3));
+
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH).sources())
+                .doesNotContainAnyElementsOf(expected.sources());
     }
 
     @Test

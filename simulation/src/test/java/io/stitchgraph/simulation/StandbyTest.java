@@ -366,21 +366,6 @@ class StandbyTest {
                 "import " + importId,
                 serverId,
                 TIMEOUT_MILLIS,
-                (service, callback) -> request.accept(service, new Callback<>() {
-                    @Override
-                    public void handleSuccess(T result) {
-                        callback.handleSuccess(result);
-                    }
-
-                    @Override
-                    public void handleFailure(ErrorCode code, String message) {
-                        callback.handleFailure(code, message);
-                    }
-
-                    @Override
-                    public long getImportId() {
-                        return importId;
-                    }
-                }));
+                (service, callback) -> request.accept(service, new TaggedCallback<>(callback, importId, 0)));
     }
 }

@@ -48,8 +48,8 @@ public final class BanSet {
             return new State(
                     later.listRow != null ? later.listRow : listRow,
                     exportBan == null || later.exportBan == null
- ? (exportBan == null ? later.exportBan : exportBan)
- : NEWEST_BAN.apply(exportBan, later.exportBan),
+                            ? (exportBan == null ? later.exportBan : exportBan)
+                            : NEWEST_BAN.apply(exportBan, later.exportBan),
                     hasExportUnban || later.hasExportUnban,
                     createsNode || later.createsNode);
         }

@@ -66,11 +66,6 @@ public final class ExportBlocks {
                             comparedVersion));
                     batch.forEach(hashes::remove);
                 } catch (StitchgraphException failure) {
-                    if (failure.getCode() == ErrorCode.PERMISSION_DENIED) {
-                        throw new StitchgraphException(
-                                failure.getCode(),
-                                "the export has blocks, which need the admin token; run the command again with that token");
-                    }
                     if (failure.getCode() != ErrorCode.FAILED_PRECONDITION
                             || !String.valueOf(failure.getMessage()).contains("basedOnVersion=")) {
                         throw failure;

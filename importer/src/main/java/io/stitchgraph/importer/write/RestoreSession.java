@@ -3,10 +3,12 @@ package io.stitchgraph.importer.write;
 import static io.stitchgraph.platform.TerminalText.formatCount;
 
 import io.stitchgraph.client.ClusterStatus;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ExportFile;
 import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.file.InputFailure;
 import io.stitchgraph.importer.record.ExportSummary;
@@ -86,6 +88,9 @@ public final class RestoreSession {
     public void admitExports(RecordSink sink) throws IOException {
         checkExports(sink, options, mode);
         List<ExportSummary> files = sink.getExports().getAllFiles();
+        if (!sink.getBlocks().isEmpty()) {
+            checkAdminRole();
+        }
         hasOnlyOneExport = isOneExport(sink);
         if (isAdmitted || files.isEmpty()) {
             return;
@@ -196,6 +201,18 @@ public final class RestoreSession {
     private void announceClusters(long basedOnVersion) {
         clusterIds.forEach(clusterId -> client.beginRestore(basedOnVersion, clusterId, exportVersion, true));
         versionListener.accept(client.readVersion());
+    }
+
+    /** A restore that failed only at its blocks would leave the cluster refusing checks, and the write role could not end it. */
+    private void checkAdminRole() throws IOException {
+        try {
+            client.getAccessSettings();
+        } catch (StitchgraphException failure) {
+            if (failure.getCode() != ErrorCode.PERMISSION_DENIED) {
+                throw failure;
+            }
+            throw new IOException("the export has blocks, which need the admin token", failure);
+        }
     }
 
     private @Nullable String findFirstClusterId() {

@@ -1,9 +1,9 @@
 package io.stitchgraph.importer.record;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.client.BanChange;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
