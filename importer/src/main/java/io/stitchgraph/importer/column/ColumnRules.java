@@ -77,9 +77,9 @@ public final class ColumnRules {
         for (String segment : StringUtils.split(path, '/')) {
             String value = StringUtils.substringAfter(segment, '=');
             Boolean state = BooleanCells.parseBanState(value);
-            if (!value.isEmpty() && ColumnNames.isBannedName(StringUtils.substringBefore(segment, '='))
+            if ((!value.isEmpty() && ColumnNames.isBannedName(StringUtils.substringBefore(segment, '=')))
                     ? !Boolean.TRUE.equals(state)
-                    : Boolean.FALSE.equals(state) && value.length() > 3) {
+                    : (Boolean.FALSE.equals(state) && value.length() > 3)) {
                 throw table.createError("the directory " + segment + " may say that its nodes are not banned; pass only"
                         + " the directories of banned nodes, or --banned-column '' to ban these too");
             }
