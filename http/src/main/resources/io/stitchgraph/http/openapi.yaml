@@ -1425,7 +1425,7 @@ components:
         reason: { $ref: "#/components/schemas/BanText" }
         reference: { $ref: "#/components/schemas/BanText" }
         tokenName: { type: string }
-        time: { type: string, format: date-time, description: Absent in a salvage and while the root is unavailable. }
+        time: { type: string, format: date-time, description: "Absent while the root is unavailable, and in a salvage for a version that the root lacks." }
         node: { $ref: "#/components/schemas/Key" }
         banned: { type: boolean }
         version: { $ref: "#/components/schemas/Version" }
