@@ -37,18 +37,20 @@ their bans. They are now all sent at once, and wait together for the shipping.
 
 ## What stands in the way
 
-I had expected the planner's reads to be most of a local round. A trace of the messages at 260 ms showed that shipping is:
+I had expected the planner's reads to be most of a local round. A trace of the messages at 260 ms showed that they wait about ten round trips for shipping. The steps below are counted from the code:
 
 | Step | Round trips |
 | --- | --- |
 | The root commits the pause, and the origins learn of it | 2 |
-| An origin's open round of shipping ends. It starts no other until then, and has one shipment in flight to a destination. | 0 to 4 |
+| The shipment that is in flight to a destination is confirmed. An origin sends it no other until then. | 0 to 4 |
 | Its last round: shipment, the destination's commit, report, the root's commit, assignment, confirmation | 4 |
 | Its statement, the root's commit, the version update, and the destination's commit of the assignment | 3 |
 | The reads return, and the switch travels to the root | 1 |
 
 The full planner adds seven barriers to that. A load needs no shipping, but has at least seven barriers and the commit of its chunks. A barrier
 with records takes two round trips, because each worker waits for its replies and then reports to the coordinator.
+
+I did not find out why the local round at 400 ms took twice as many round trips. Shipping has fixed timeouts of 500 ms and 2 s, which a shipment then exceeds.
 
 So a local round cannot fit in 2 s above about 150 ms while it reads the paused version's edges from their destinations. Reading the few
 unshipped edges from the origins' outboxes would save about nine round trips, but needs a new request, and reads from every shard.

@@ -21,18 +21,20 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Removals and loads whose plans or rounds are slow, beside steady writes. The oracle checks every version afterwards. */
 @Tag("slow")
 class SlowSwitchTest {
-    private static final int SERVER_COUNT = 3;
+    /** With this many servers, the coordinator has few replicas of its own, so its reads cross the network. */
+    private static final int REMOTE_READ_SERVER_COUNT = 12;
+
     private static final TextEdge BRIDGE = createEdge("ring0", "hub0");
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
 
     private final List<Call<Components>> writes = new ArrayList<>();
     private ScriptedRemovals removals;
     private ScriptedCluster script;
+    private int serverCount = 3;
     private boolean isWriting;
     private long firstPauseNanos = Long.MAX_VALUE;
     private long lastSwitchNanos;
@@ -83,30 +85,31 @@ class SlowSwitchTest {
     }
 
     /** The search advances by one node of each half in a round. */
-    @ParameterizedTest
-    @ValueSource(ints = {2, 100})
-    void splitsLongChainInFirstAttempt(int roundTripMillis) {
+    @Test
+    void splitsLongChainInFirstAttempt() {
+        serverCount = REMOTE_READ_SERVER_COUNT;
         startCluster(Planner.LOCAL);
-        int halfLength = 100_000 / roundTripMillis / 2;
+        int halfLength = 1500;
         TextEdge middleEdge = createEdge("left0", "right0");
         removals.writeEdges(List.of(middleEdge));
         for (String prefix : List.of("left", "right")) {
-            removals.loadEdges(IntStream.range(1, 2 * halfLength)
+            removals.loadEdges(IntStream.range(1, halfLength)
                     .mapToObj(index -> createEdge(prefix + index, prefix + (index - 1)))
                     .toList());
         }
-        setRoundTrip(roundTripMillis);
+        setRoundTrip(100);
 
         Remover remover = removals.startRemoval(Selection.selectEdges(List.of(middleEdge)));
 
         removals.waitForResult(remover);
         assertThat(remover.getRecord().attempt().number()).isEqualTo(1);
-        assertThat(script.readNode(0, "left0").size()).isEqualTo(2L * halfLength);
+        assertThat(script.readNode(0, "left0").size()).isEqualTo(halfLength);
     }
 
     /** The long keys make 25,000 edges exceed the bytes that the local planner reads. */
     @Test
     void readsNoEdgeOfDenseRingInPause() {
+        serverCount = REMOTE_READ_SERVER_COUNT;
         startCluster(Planner.LOCAL);
         String padding = "x".repeat(200);
         List<TextEdge> edges = new ArrayList<>(createStar("large", 400));
@@ -136,7 +139,7 @@ class SlowSwitchTest {
     }
 
     private void startCluster(Planner planner) {
-        removals = new ScriptedRemovals(1, SERVER_COUNT, 6, planner.windowEntryCount);
+        removals = new ScriptedRemovals(1, serverCount, 6, planner.windowEntryCount);
         script = removals.script;
         removals.writeEdges(createStar("hub", 40));
         removals.writeEdges(createStar("ring", 20));
@@ -145,8 +148,8 @@ class SlowSwitchTest {
     }
 
     private void setRoundTrip(int roundTripMillis) {
-        for (int senderId = 0; senderId < SERVER_COUNT; senderId++) {
-            for (int receiverId = 0; receiverId < SERVER_COUNT; receiverId++) {
+        for (int senderId = 0; senderId < serverCount; senderId++) {
+            for (int receiverId = 0; receiverId < serverCount; receiverId++) {
                 if (senderId != receiverId) {
                     script.cluster
                             .getNetwork()
@@ -182,7 +185,7 @@ class SlowSwitchTest {
         if (isWriting) {
             int index = writes.size();
             writes.add(script.client.writeEdges(
-                    index % SERVER_COUNT,
+                    index % serverCount,
                     List.of(createEdge("payer" + index, "hub" + index % 40)),
                     List.of(),
                     DEFAULT_TIMEOUT_MILLIS));
