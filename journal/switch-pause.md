@@ -51,6 +51,8 @@ The full planner adds seven barriers to that. A load needs no shipping, but has 
 with records takes two round trips, because each worker waits for its replies and then reports to the coordinator.
 
 I did not find out why the local round at 400 ms took twice as many round trips. Shipping has fixed timeouts of 500 ms and 2 s, which a shipment then exceeds.
+At 500 ms the reads of edges are refused, so attempts end and the removal did not finish in 200 s (`SlowSwitchTest.removesEdgeAtRoundTripOf500Millis`).
+More servers add to the slowest step: at 260 ms the local pause took 3.8 s on 6 servers, and 5.8 s on 12.
 
 So a local round cannot fit in 2 s above about 150 ms while it reads the paused version's edges from their destinations. Reading the few
 unshipped edges from the origins' outboxes would save about nine round trips, but needs a new request, and reads from every shard.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Removals and loads whose plans or rounds are slow, beside steady writes. The oracle checks every version afterwards. */
 @Tag("slow")
@@ -63,6 +64,19 @@ class SlowSwitchTest {
 
         assertThat(loader.isDone()).isTrue();
         checkSinglePause(maxPauseMillis);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "reads of edges give up on shipping that takes over 2 s, which ends each attempt",
+            withExceptions = ViolationError.class)
+    void removesEdgeAtRoundTripOf500Millis() {
+        startCluster(Planner.LOCAL);
+        startWrites(500);
+
+        removals.waitForResult(removals.startRemoval(Selection.selectEdges(List.of(BRIDGE))));
+
+        assertThat(script.readNode(0, "ring").size()).isEqualTo(21);
     }
 
     /** The root grants a long pause in parts, so it does not outlast a coordinator that stops renewing it. */
