@@ -44,6 +44,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [The removal operation](removal-operation.md)
 - [Retention: a base in the shard's log](retention.md)
 - [The times of versions](version-times.md)
+- [Deleting by served time](served-time.md)
 - [Expiry](expiry.md)
 - [The reasons of bans](ban-notes.md)
 - [Splits in the label index, and the local planner](splits.md)
@@ -86,6 +87,8 @@ time of writing, so its class names may have changed since. [The manual](../READ
 ## Running a cluster
 
 - [Which servers may connect](peer-admission.md)
+- [Trust between servers, tokens and copied bans](access-review.md)
+- [Where an erased key can still be learned](erased-keys-outside-the-cluster.md)
 - [Connections between servers](peer-connections.md)
 - [Rebalancing after a server is added or removed](rebalancing.md)
 - [Server states and automatic replacement](server-monitor.md)
@@ -97,6 +100,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Overload on real processes](overload.md)
 - [Bulk work yields to checks](bulk-queue.md)
 - [Admitting checks by their predicted delay](load-shedding.md)
+- [Bounding the work of reads](read-overload.md)
 - [One migration with every server](migration.md)
 - [Rolling upgrades](rolling-upgrades.md)
 
