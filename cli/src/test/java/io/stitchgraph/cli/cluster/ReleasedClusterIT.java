@@ -37,15 +37,17 @@ class ReleasedClusterIT {
     private Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void answersAsTheReleaseDidAndAcceptsWrites(String release) throws Exception {
         try (var cluster = new ReleasedCluster(release, directory)) {
             cluster.startServer(0);
             cluster.startServer(1);
-            cluster.waitForStatus(
-                    1,
-                    status -> String.valueOf(status.replicas().getFirst().waitReason())
-                            .startsWith("migrating: waiting for servers [2]"));
+            if (release.compareTo("0.6.0") < 0) {
+                cluster.waitForStatus(
+                        1,
+                        status -> String.valueOf(status.replicas().getFirst().waitReason())
+                                .startsWith("migrating: waiting for servers [2]"));
+            }
             cluster.startServers();
             checkStoredVersions(cluster);
             try (StitchgraphClient client = cluster.openClient(0)) {
@@ -53,6 +55,8 @@ class ReleasedClusterIT {
                 checkPayment(client);
             }
             runCommand("audit", "--url", cluster.getUrl(0));
+
+            runCommand("cluster", "finalize-upgrade", "--url", cluster.getUrl(0));
 
             cluster.killServers();
             cluster.startServers();

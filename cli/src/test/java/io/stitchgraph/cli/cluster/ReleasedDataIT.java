@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReleasedDataIT {
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void readsEveryOldVersionAndAcceptsWrites(String release, @TempDir Path directory) throws Exception {
         Path archive = Path.of("src/test/resources/released-data", release + ".tar.gz");
         runProcess(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()), 0);
