@@ -143,6 +143,26 @@ class BulkImportClusterTest {
     }
 
     @Test
+    void resumesNoCheckpointWhoseEdgesWereRemovedFromAConnectedComponent() throws IOException {
+        var star = new StringBuilder();
+        IntStream.rangeClosed(0, 25_000).forEach(index -> star.append("hub:0,path:" + index + "\n"));
+        runSuccessfully(cluster, "import", writeFile("star.csv", star.toString()));
+        long firstVersion = client.readVersion() + 1;
+        String checkpoint = "--checkpoint=" + directory.resolve("checkpoint");
+        String edges = writePath("edges.csv", 0, 25_000);
+        String rows = Files.readString(Path.of(edges));
+        writeFile("edges.csv", rows + "path:1,null\n");
+        runCommand(cluster, "import", "--stream", "--max-bad-rows=0", checkpoint, edges);
+        runSuccessfully(cluster, "remove", "versions", "" + firstVersion, "" + client.readVersion(), "--yes");
+        writeFile("edges.csv", rows);
+
+        Result rerun = runCommand(cluster, "import", checkpoint, edges);
+
+        assertThat(rerun.exitCode()).isOne();
+        assertThat(rerun.error()).contains("is not in this cluster");
+    }
+
+    @Test
     void loadsRowsOfFailedLoadAfterRetention() throws IOException {
         String bans = writeFile("bans.csv", "node,banned\npath:1,true\npath:2,true\n");
         String edges = writePath("edges.csv", 0, 5);
@@ -174,6 +194,8 @@ class BulkImportClusterTest {
         assertThat(runCommand(cluster, "import", "--bans", "--node-prefix=account:", headerless)
                         .error())
                 .contains("headerless.csv:1: ", "--no-header");
+        String addresses = writeFile("addresses.csv", "node\n10.0.0.1\nfe80::1\n00:1a:2b:3c:4d:5e\n");
+        assertThat(runCommand(cluster, "import", "--bans", addresses).error()).contains("--node-prefix PREFIX");
         assertThat(readSize("5001", ReadMode.FRESH)).isZero();
 
         runSuccessfully(cluster, "import", "--bans", "--node-prefix=", ids);

@@ -97,9 +97,9 @@ public final class RowMapper {
         columnRules.checkColumns();
     }
 
-    /** Receives a header that no option has stated. */
+    /** Receives a header that no option has stated. That of the documented format is beyond doubt. */
     public void acceptDetectedHeader(Row header) {
-        if (mapping.isBanList()) {
+        if (mapping.isBanList() && !header.fields().contains("node")) {
             sink.addHeaderKey(header.lineNumber(), getKey(header, keys[0]));
         }
     }

@@ -1,5 +1,8 @@
 package io.stitchgraph.importer.write;
 
+import java.util.regex.Pattern;
+import io.stitchgraph.client.ErrorCode;
+import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.ReadMode;
@@ -15,6 +18,12 @@ record BanListCheck(StitchgraphClient client, InputOptions options) {
     private static final int READ_BATCH_SIZE = 1_000;
     private static final int SAMPLE_MEMBER_COUNT = 100;
 
+    /** The colons of a URL, a time or an IPv4 address with a port end no prefix. */
+    private static final Pattern PREFIX = Pattern.compile("\\p{L}[^:]*:(?!//)");
+
+    /** An IPv6 or MAC address. */
+    private static final Pattern HEXADECIMAL_ADDRESS = Pattern.compile("\\p{XDigit}{0,4}(:\\p{XDigit}{0,4}){2,7}");
+
     /** @throws IllegalArgumentException with the option that resolves the doubt */
     void checkNodes(RecordSink sink) {
         List<String> listedNodes = sink.getBans().selectNodes(state -> !state.isFromExport());
@@ -29,11 +38,7 @@ record BanListCheck(StitchgraphClient client, InputOptions options) {
         if (status.findRestore().isPresent()) {
             return; // No node can be read.
         }
-        findLinkedNode(List.copyOf(sink.getHeaderLocations().keySet())).ifPresent(node -> {
-            throw new IllegalArgumentException(sink.getHeaderLocations().get(node)
-                    + ": cannot tell whether the line is a header or data, because the cluster has the node '" + node
-                    + "'; pass --header or --no-header");
-        });
+        sink.getHeaderLocations().forEach(this::checkHeader);
         if (mayLackPrefix && findLinkedNode(listedNodes).isEmpty()) {
             List<String> members = sampleMembers(status);
             if (!members.isEmpty() && members.stream().allMatch(BanListCheck::hasPrefix)) {
@@ -45,8 +50,22 @@ record BanListCheck(StitchgraphClient client, InputOptions options) {
         }
     }
 
+    private void checkHeader(String key, String location) {
+        String format = "%s: cannot tell whether the line is a header or data, because %s; pass --header or --no-header";
+        try {
+            if (findLinkedNode(List.of(key)).isPresent()) {
+                throw new IllegalArgumentException(format.formatted(location, "the cluster has the node '" + key + "'"));
+            }
+        } catch (StitchgraphException failure) {
+            if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+                throw failure;
+            }
+            throw new IllegalArgumentException(format.formatted(location, "of " + failure.getMessage()), failure);
+        }
+    }
+
     private static boolean hasPrefix(String key) {
-        return key.indexOf(':') > 0;
+        return PREFIX.matcher(key).lookingAt() && !HEXADECIMAL_ADDRESS.matcher(key).matches();
     }
 
     /** A ban alone creates its node, so only an edge shows that a node is real. */

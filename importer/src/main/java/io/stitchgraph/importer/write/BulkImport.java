@@ -245,18 +245,12 @@ public final class BulkImport {
     public void checkNoLaterRemoval() throws IOException {
         OperationStatus status = load.getInitialStatus();
         Long loadVersion = status.version();
-        for (OperationStatus other : loadVersion == null ? List.<OperationStatus>of() : client.listOperations()) {
-            long removedCount = other.counts().getOrDefault("removedEdgeCount", 0L);
-            if (removedCount > 0
-                    && !other.name().startsWith("dry run ")
-                    && Objects.requireNonNullElse(other.version(), 0L) > Objects.requireNonNull(loadVersion)) {
-                throw new IOException(
-                        "the load is complete, with its bans, but this run has written no edge: operation "
-                                + status.operationId() + " has loaded this name in version " + loadVersion
-                                + ", and the removal " + other.operationId() + " has removed "
-                                + formatCount(removedCount, "edge")
-                                + " since. Only if they are this load's, and are to return, pass another --load-name");
-            }
+        OperationStatus removal = loadVersion == null ? null : clusterWriter.findRemovalOfEdges(loadVersion).orElse(null);
+        if (removal != null) {
+            throw new IOException("the load is complete, with its bans, but this run has written no edge: operation "
+                    + status.operationId() + " has loaded this name in version " + loadVersion
+                    + ", and the removal " + removal.operationId()
+                    + " has removed edges since. Only if they are this load's, and are to return, pass another --load-name");
         }
     }
 

@@ -1,5 +1,9 @@
 package io.stitchgraph.importer.write;
 
+import java.util.Optional;
+import java.util.Objects;
+import io.stitchgraph.client.SearchOptions;
+import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.EdgeWriter;
@@ -176,6 +180,22 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
     boolean isConnected(Edge edge) {
         return client.readConnected(edge.source(), edge.target(), ReadMode.FRESH)
                 .connected();
+    }
+
+    /** Unlike isConnected, it is false after the edge's removal also if other edges connect its nodes. */
+    boolean hasEdge(Edge edge) {
+        SearchOptions options = SearchOptions.DEFAULT.withMaxHops(1).withEdgeTypes(List.of(edge.type()));
+        return client.findPath(List.of(edge.source()), edge.target(), options, ReadMode.FRESH)
+                .path()
+                .isFound();
+    }
+
+    Optional<OperationStatus> findRemovalOfEdges(long afterVersion) {
+        return client.listOperations().stream()
+                .filter(operation -> operation.counts().getOrDefault("removedEdgeCount", 0L) > 0
+                        && !operation.name().startsWith("dry run ")
+                        && Objects.requireNonNullElse(operation.version(), 0L) > afterVersion)
+                .findFirst();
     }
 
     /** Keeps the unwritten rows of ban lists from undoing any decision after basedOnVersion. Only the first call counts. */

@@ -1,5 +1,6 @@
 package io.stitchgraph.importer.write;
 
+import java.util.Objects;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
@@ -33,6 +34,9 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
     /** The samples of the earlier edges that the cluster lacks, perhaps for a blocked node. */
     private final List<Edge> missingSamples = new ArrayList<>();
 
+    /** Whether edges have been removed since the first run began. */
+    private final boolean followsRemoval;
+
     private Checkpoint acknowledged;
     private long edgeCount;
     private long digest;
@@ -48,6 +52,8 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
             writer.pinBasedOnVersion(stored.startVersion());
             this.start = stored;
         }
+        followsRemoval = stored.edgeCount() > 0
+                && writer.findRemovalOfEdges(Objects.requireNonNullElse(stored.startVersion(), 0L)).isPresent();
         this.acknowledged = start;
         writer.setSkipListener(index -> blockedIndexes.add(stored.edgeCount() + index));
         start.write(file);
@@ -157,7 +163,7 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
     /** A restore refuses reads, but its id shows that the edges went to this cluster. */
     private boolean isStored(Edge edge) {
         return writer.getSession().getRestoreId() == RestoreSession.NO_RESTORE
-                ? writer.isConnected(edge)
+                ? writer.isConnected(edge) && (!followsRemoval || writer.hasEdge(edge))
                 : writer.getSession().getRestoreId() == start.restoreId();
     }
 
