@@ -71,7 +71,9 @@ final class RetentionAgent {
         long baseBytes = replicas.getShards().values().stream()
                 .mapToLong(shard -> shard.estimateBaseBytes(oldestVersion))
                 .sum();
-        long missingBytes = baseBytes - context.platform().diskBudget().getRetentionBytes();
+        // The log has a second copy of the chunks until the next checkpoint.
+        long logBytes = Math.min(baseBytes, context.settings().checkpointBytes());
+        long missingBytes = baseBytes + logBytes - context.platform().diskBudget().getRetentionBytes();
         return baseBytes == 0 || missingBytes <= 0
                 ? null
                 : "is out of disk space for the labels of the oldest version, which need about %d MiB more"

@@ -607,6 +607,18 @@ class RetentionTest {
     }
 
     @Test
+    void waitsForTheLargerBasesOfLongKeys() {
+        long version = removals.loadEdges(createStar("hub:" + "k".repeat(230), 20_000)).getVersion();
+        limitFreeDisk(sumLabelBytes() * 6 / 10);
+
+        Retainer retainer = startRetention(version);
+        script.runFor(Duration.ofSeconds(10));
+
+        assertThat(retainer.isDone()).isFalse();
+        assertThat(retainer.findStatus().progress().phase()).contains("out of disk space for the labels");
+    }
+
+    @Test
     void freesAFullDiskIfFewNodesRemain() {
         removals.loadEdges(createStar("hub:", 10_000));
         Remover remover = removals.startRemoval(

@@ -31,6 +31,9 @@ public final class ShardRetention {
     /** The longest key, with its label, its versions and a link. */
     private static final int MAX_BASE_BYTES_PER_NODE = Keys.MAX_LENGTH + 64;
 
+    /** What a node takes in the index beyond its size in a base. */
+    private static final int MIN_INDEX_OVERHEAD_BYTES_PER_NODE = 32;
+
     private final ServerContext context;
     private final ShardLog log;
     private final DeltaFollower follower;
@@ -132,7 +135,10 @@ public final class ShardRetention {
             return 0;
         }
         LabelIndex index = labels.getIndex(0);
-        return Math.min(index.getMemoryBytes() / 2, index.getNodeCount() * MAX_BASE_BYTES_PER_NODE);
+        long indexBytes = index.getMemoryBytes();
+        return Math.min(
+                Math.max(indexBytes / 2, indexBytes - index.getNodeCount() * MIN_INDEX_OVERHEAD_BYTES_PER_NODE),
+                index.getNodeCount() * MAX_BASE_BYTES_PER_NODE);
     }
 
     private @Nullable String prepareReplica(RetentionMessage.Poll poll) {
