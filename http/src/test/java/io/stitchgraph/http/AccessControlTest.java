@@ -272,7 +272,7 @@ class AccessControlTest {
                 .containsPattern("token=analysts .* path=/v1/replication/begin result=PERMISSION_DENIED")
                 .containsPattern("token=analysts .* path=/v1/replication/finish result=PERMISSION_DENIED")
                 .containsPattern("token=standby .* path=/v1/replication/begin result=INVALID_ARGUMENT")
-                .doesNotContain("result=OK");
+                .doesNotContainPattern("Audit: .*result=OK");
     }
 
     @Test

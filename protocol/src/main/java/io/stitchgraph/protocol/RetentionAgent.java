@@ -73,7 +73,8 @@ final class RetentionAgent {
                 .sum();
         // The log has a second copy of the chunks until the next checkpoint.
         long logBytes = Math.min(baseBytes, context.settings().checkpointBytes());
-        long missingBytes = baseBytes + logBytes - context.platform().diskBudget().getRetentionBytes();
+        long missingBytes =
+                baseBytes + logBytes - context.platform().diskBudget().getRetentionBytes();
         return baseBytes == 0 || missingBytes <= 0
                 ? null
                 : "is out of disk space for the labels of the oldest version, which need about %d MiB more"

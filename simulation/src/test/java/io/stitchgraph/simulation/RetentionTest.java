@@ -608,7 +608,8 @@ class RetentionTest {
 
     @Test
     void waitsForTheLargerBasesOfLongKeys() {
-        long version = removals.loadEdges(createStar("hub:" + "k".repeat(230), 20_000)).getVersion();
+        long version =
+                removals.loadEdges(createStar("hub:" + "k".repeat(230), 20_000)).getVersion();
         limitFreeDisk(sumLabelBytes() * 6 / 10);
 
         Retainer retainer = startRetention(version);

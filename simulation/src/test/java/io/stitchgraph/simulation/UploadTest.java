@@ -63,9 +63,15 @@ class UploadTest {
                 .getServerIds()
                 .forEach(serverId -> script.getServer(serverId).getDisk().setLatencyFactor(20));
         stageEdges(id, 0, 1000);
-        long startNanos = script.cluster.getScheduler().getNanoTime();
-        stageEdges(id, 0, 1000);
-        long timeoutMillis = 3 * (script.cluster.getScheduler().getNanoTime() - startNanos) / 1_000_000;
+        // The disk's latency is random, and all batches fit into three times a slow sample.
+        long minBatchNanos = Long.MAX_VALUE;
+        for (int sample = 0; sample < 5; sample++) {
+            long startNanos = script.cluster.getScheduler().getNanoTime();
+            stageEdges(id, 0, 1000);
+            minBatchNanos =
+                    Math.min(minBatchNanos, script.cluster.getScheduler().getNanoTime() - startNanos);
+        }
+        long timeoutMillis = 3 * minBatchNanos / 1_000_000;
 
         int timeoutCount = 0;
         List<Call<LoadReceipts>> calls = List.of();

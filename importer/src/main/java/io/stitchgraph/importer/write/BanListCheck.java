@@ -1,16 +1,16 @@
 package io.stitchgraph.importer.write;
 
-import java.util.regex.Pattern;
-import io.stitchgraph.client.ErrorCode;
-import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.Component;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.record.RecordSink;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 
 /** Refuses a ban list that is valid by itself, if the cluster's nodes show that it would miss the ones that it means. */
@@ -51,10 +51,12 @@ record BanListCheck(StitchgraphClient client, InputOptions options) {
     }
 
     private void checkHeader(String key, String location) {
-        String format = "%s: cannot tell whether the line is a header or data, because %s; pass --header or --no-header";
+        String format =
+                "%s: cannot tell whether the line is a header or data, because %s; pass --header or --no-header";
         try {
             if (findLinkedNode(List.of(key)).isPresent()) {
-                throw new IllegalArgumentException(format.formatted(location, "the cluster has the node '" + key + "'"));
+                throw new IllegalArgumentException(
+                        format.formatted(location, "the cluster has the node '" + key + "'"));
             }
         } catch (StitchgraphException failure) {
             if (failure.getCode() != ErrorCode.UNAVAILABLE) {
@@ -65,7 +67,8 @@ record BanListCheck(StitchgraphClient client, InputOptions options) {
     }
 
     private static boolean hasPrefix(String key) {
-        return PREFIX.matcher(key).lookingAt() && !HEXADECIMAL_ADDRESS.matcher(key).matches();
+        return PREFIX.matcher(key).lookingAt()
+                && !HEXADECIMAL_ADDRESS.matcher(key).matches();
     }
 
     /** A ban alone creates its node, so only an edge shows that a node is real. */

@@ -245,12 +245,15 @@ public final class BulkImport {
     public void checkNoLaterRemoval() throws IOException {
         OperationStatus status = load.getInitialStatus();
         Long loadVersion = status.version();
-        OperationStatus removal = loadVersion == null ? null : clusterWriter.findRemovalOfEdges(loadVersion).orElse(null);
+        OperationStatus removal = loadVersion == null
+                ? null
+                : clusterWriter.findRemovalOfEdges(loadVersion).orElse(null);
         if (removal != null) {
-            throw new IOException("the load is complete, with its bans, but this run has written no edge: operation "
-                    + status.operationId() + " has loaded this name in version " + loadVersion
-                    + ", and the removal " + removal.operationId()
-                    + " has removed edges since. Only if they are this load's, and are to return, pass another --load-name");
+            throw new IOException(
+                    "the load is complete, with its bans, but this run has written no edge: operation "
+                            + status.operationId() + " has loaded this name in version " + loadVersion
+                            + ", and the removal " + removal.operationId()
+                            + " has removed edges since. Only if they are this load's, and are to return, pass another --load-name");
         }
     }
 

@@ -1,15 +1,13 @@
 package io.stitchgraph.importer.write;
 
-import java.util.Optional;
-import java.util.Objects;
-import io.stitchgraph.client.SearchOptions;
-import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.EdgeWriter;
 import io.stitchgraph.client.ErrorCode;
+import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.RestoreStatus;
+import io.stitchgraph.client.SearchOptions;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.importer.column.InputOptions;
@@ -17,6 +15,8 @@ import io.stitchgraph.importer.record.BanSet;
 import io.stitchgraph.importer.record.RecordSink;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.stitchgraph.importer.write;
 
-import java.util.Objects;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +53,8 @@ public final class ResumableWriter implements RecordSink.EdgeConsumer {
             this.start = stored;
         }
         followsRemoval = stored.edgeCount() > 0
-                && writer.findRemovalOfEdges(Objects.requireNonNullElse(stored.startVersion(), 0L)).isPresent();
+                && writer.findRemovalOfEdges(Objects.requireNonNullElse(stored.startVersion(), 0L))
+                        .isPresent();
         this.acknowledged = start;
         writer.setSkipListener(index -> blockedIndexes.add(stored.edgeCount() + index));
         start.write(file);
