@@ -76,7 +76,7 @@ class ReadOverloadTest {
 
     @Test
     void answersSomeRankingsOfABurstAndRefusesTheRest() {
-        writeHub();
+        writeHub(50);
         Call<Hubs> single = client.waitForCall(sendRanking(TIMEOUT_MILLIS));
         long timeoutMillis = 3 * (single.getEndNanos() - single.getStartNanos()) / 1_000_000;
 
@@ -91,7 +91,7 @@ class ReadOverloadTest {
 
     @Test
     void stopsRankingWhoseRequestHasTimedOut() {
-        writeHub();
+        writeHub(150);
 
         assertThat(client.waitForCall(sendRanking(400)).getErrorCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
         script.runFor(Duration.ofMillis(1500));
@@ -124,7 +124,7 @@ class ReadOverloadTest {
     }
 
     /** Leaves the hub in files, on disks that make a ranking take seconds. */
-    private void writeHub() {
+    private void writeHub(int diskLatencyFactor) {
         writeEdges(IntStream.range(0, 100_000)
                 .boxed()
                 .flatMap(index -> Stream.of(
@@ -133,7 +133,7 @@ class ReadOverloadTest {
         script.runFor(Duration.ofSeconds(10));
         script.cluster
                 .getServerIds()
-                .forEach(id -> script.getServer(id).getDisk().setLatencyFactor(50));
+                .forEach(id -> script.getServer(id).getDisk().setLatencyFactor(diskLatencyFactor));
     }
 
     private Call<Hubs> sendRanking(long timeoutMillis) {
