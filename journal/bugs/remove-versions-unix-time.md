@@ -9,10 +9,13 @@ undo that `import` printed also removed their new edges.
 printed a range without knowing whose edges it had.
 
 **Fix.** The gateway refuses a bound inside the cluster's first gap, other than the gap's first number, to which a time before the first version
-resolves. A bound in a later gap stays valid: it is next to real versions, and matches no more than they do. The command prints the resolved range.
+resolves. The command prints the resolved range.
 `import` keeps a hash of up to 2 million edges, reads the increment of its range, and prints the range only if every new edge is its own. Otherwise it
 prints `remove edges` with its options and files. Comparing acknowledged versions would not do, because writers share versions.
 
+A later test found two more such bounds: a Unix time in microseconds, which is above the latest version, and a source's version in a later gap of a
+restored cluster. So every bound must also be within about a million of a version that the cluster has used, or be 2^53 - 1 or more.
+
 **Cost.** One fresh read for each such removal. An import reads its new edges back once, up to the first foreign one, and holds up to 32 MB.
 
-**Test.** `RemovalRangeTest`, `CommandReportsIT.undoOfImportBesideAnotherWriterKeepsItsEdges`
+**Test.** `RemovalRangeTest`, `RangeReadsTest`, `CommandReportsIT.undoOfImportBesideAnotherWriterKeepsItsEdges`

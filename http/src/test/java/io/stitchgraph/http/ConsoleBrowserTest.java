@@ -108,6 +108,19 @@ class ConsoleBrowserTest {
     }
 
     @Test
+    void stepsToNoExpiredVersion() throws Exception {
+        server.addStar("card:9", 1);
+        server.connect().post("/v1/edges", "{'edges':[{'source':'account:0','target':'device:4'}]}");
+        server.service.firstReadableVersion = 2;
+        openPage("?node=card:9");
+        browser.waitForTexts(".node", "card:9", "account:0", "device:4");
+
+        browser.click("#earlier");
+
+        browser.waitForTexts("#error, #step-notice", "Found no earlier change of the drawn nodes or of the verdict.");
+    }
+
+    @Test
     void confirmsNoChangeByAStrayEnter() throws Exception {
         server.addStar("ip:1", 40);
         openPage("?node=ip:1");

@@ -102,6 +102,8 @@ class FakeGraphService implements GraphService {
 
     volatile long gapEnd;
 
+    volatile long firstReadableVersion;
+
     volatile Consumer<Routing> routingListener;
 
     static Routing createRouting(Set<Integer> avoidedIds) {
@@ -291,6 +293,10 @@ class FakeGraphService implements GraphService {
 
     @Override
     public void readComponents(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<Components> callback) {
+        if (mode instanceof ReadMode.Pinned(long pinned) && pinned < firstReadableVersion) {
+            callback.handleFailure(ErrorCode.VERSION_EXPIRED, "version=" + pinned + " has expired");
+            return;
+        }
         if (mode instanceof ReadMode.Pinned(long pinned) && pinned > gapStart && pinned < gapEnd) {
             callback.handleFailure(
                     ErrorCode.INVALID_ARGUMENT, "like every version between " + gapStart + " and " + gapEnd);

@@ -39,9 +39,10 @@ export async function findEarlierStep(view) {
   if (other !== undefined && other.text !== NO_NODE) return other.version;
   if (startVersion === 0) return undefined;
   const before = await readVerdict(view, startVersion - 1);
-  if (before.text === NO_NODE || before.text === EXPIRED) return previousStep;
-  const isSameState = previousStep !== undefined && (await readVerdict(view, previousStep)).text === before.text;
-  return isSameState ? previousStep : before.version;
+  if (before.text === EXPIRED) return undefined;
+  const previous = previousStep === undefined ? undefined : await readVerdict(view, previousStep);
+  if (before.text === NO_NODE) return previous?.text === EXPIRED ? undefined : previousStep;
+  return previous?.text === before.text ? previousStep : before.version;
 }
 
 /**
