@@ -1543,7 +1543,7 @@ components:
           items: { $ref: "#/components/schemas/Key" }
         block: { type: boolean, default: false, description: "With nodes: later writes, loads and imports skip them." }
         loadOperationId: { type: string, description: Matches the edges of this bulk load that no other write or load has stored. }
-        fromVersion: { $ref: "#/components/schemas/Version", description: Matches the edges whose first version is from this one to toVersion. A bound above 1 that precedes the cluster's first version is refused. }
+        fromVersion: { $ref: "#/components/schemas/Version", description: Matches the edges whose first version is from this one to toVersion. A bound above 1 that is far from the cluster's versions is refused. }
         toVersion: { $ref: "#/components/schemas/Version" }
         lastSeenBefore: { type: string, format: date-time, description: Matches the edges that no write has named since this time. It may be rounded down by a week. }
         removeIsolatedNodes: { type: boolean, default: false, description: Also removes the unbanned nodes that are left without an edge. }
