@@ -52,6 +52,7 @@ final class RetentionRunner {
      * Names the bans that an erasure of nodes would lift, and throws unless the user agrees. A script's erasure has a deadline,
      * so without a terminal it proceeds, and reports them afterwards.
      */
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
     void confirmEndOfBans(StitchgraphClient client, List<String> nodes, String refusal) throws IOException {
         Console console = System.console();
         if (isConfirmed || console == null || !console.isTerminal()) {
