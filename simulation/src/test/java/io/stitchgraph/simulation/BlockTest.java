@@ -1,5 +1,6 @@
 package io.stitchgraph.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.Edge;
@@ -418,6 +419,35 @@ class BlockTest {
         assertThat(hubs.hubs())
                 .map(hub -> Keys.decodeKey(hub.key()) + " " + hub.degree() + " " + hub.addedEdgeCount())
                 .containsExactly("ip:old 1200 300", JUNK + " 150 150");
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the gauge considers only the 20 fastest-growing nodes of each shard")
+    void reportsNewHubBesideManyOldOnesThatGrowFaster() {
+        waitFor(sendEdges(0, createCarrierEdges(0, 20)));
+        script.runFor(Duration.ofMinutes(11));
+        waitFor(sendEdges(0, createCarrierEdges(20, 35)));
+        waitFor(sendEdges(
+                0,
+                IntStream.range(0, 12)
+                        .mapToObj(index -> createEdge("mule:" + index, JUNK))
+                        .toList()));
+        script.runFor(Duration.ofSeconds(100));
+
+        assertThat(script.cluster
+                        .findStatus(script.getLeaderId(ScriptedCluster.ROOT))
+                        .orElseThrow()
+                        .gauges())
+                .containsEntry("new_hub_added_edges", 12L);
+    }
+
+    /** Returns the edges of 100 carriers, each with its own accounts from startIndex to before endIndex. */
+    private static List<Edge> createCarrierEdges(int startIndex, int endIndex) {
+        return IntStream.range(100 * startIndex, 100 * endIndex)
+                .mapToObj(index -> createEdge("account:" + index, "ip:" + index % 100))
+                .toList();
     }
 
     private Retainer startRetention(long oldestVersion) {

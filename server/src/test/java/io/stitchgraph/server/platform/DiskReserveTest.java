@@ -1,5 +1,6 @@
 package io.stitchgraph.server.platform;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -39,6 +40,32 @@ class DiskReserveTest {
             assertThat(measureFreeBytes(path)).isPositive();
         } finally {
             isOverQuota.set(false);
+            reserve.uninstall();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the log's writes may take the whole reserve, so that the next start waits for space")
+    void keepsPartOfTheReserveForAStart(@TempDir Path path) throws Exception {
+        DiskReserve reserve = DiskReserve.install(path, 1);
+        var isFull = new AtomicBoolean(true);
+        Thread logWriter = Thread.ofPlatform().start(() -> DiskReserve.callWithSpace(path, /* isUrgent= */ true, () -> {
+            if (isFull.get()) {
+                throw new UncheckedIOException(new IOException("No space left on device"));
+            }
+            return "written";
+        }));
+        try {
+            while (logWriter.getState() != Thread.State.TIMED_WAITING) {
+                Thread.sleep(10);
+            }
+
+            assertThat(DiskReserve.getInstalledBytes()).isPositive();
+        } finally {
+            isFull.set(false);
+            logWriter.join();
             reserve.uninstall();
         }
     }
