@@ -42,6 +42,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [A console for the giant component](investigation-console.md)
 - [Finding hubs without a scan or a counter](hubs.md)
 - [The removal operation](removal-operation.md)
+- [How long a switch may pause the writes](switch-pause.md)
 - [Retention: a base in the shard's log](retention.md)
 - [The times of versions](version-times.md)
 - [Deleting by served time](served-time.md)
@@ -138,6 +139,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 ## Testing
 
 - [The design of the simulation](simulation-design.md)
+- [Why 10,000 seeds missed the bugs of 0.6.0](simulation-gaps.md)
 - [What the simulation found](simulation-findings.md)
 - [One set of history rules](history-oracle.md)
 - [Checking removals without an algorithm for splits](removal-oracle.md)
@@ -164,6 +166,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [The runs of the merge benchmark](merge-benchmark-runs.md)
 - [Times of the commands](command-runs.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md)
+- [What the fixes after 0.6.0 cost](cost-of-fixes-0.7.0.md)
 - [The leads of 0.4.0](leads-of-0.4.0.md)
 - [The leads of 0.5.0](leads-of-0.5.0.md)
 - [Leads on overloaded servers and links](leads-of-overload.md)

@@ -1,6 +1,5 @@
 package io.stitchgraph.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.Edge;
@@ -48,6 +47,7 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Blocks of absent nodes, as a restore adds them. They reset no window, so only the root's own test stops a stale write. */
 class BlockTest {

@@ -1,6 +1,5 @@
 package io.stitchgraph.server.platform;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
 class DiskReserveTest {
@@ -51,12 +51,16 @@ class DiskReserveTest {
     void keepsPartOfTheReserveForAStart(@TempDir Path path) throws Exception {
         DiskReserve reserve = DiskReserve.install(path, 1);
         var isFull = new AtomicBoolean(true);
-        Thread logWriter = Thread.ofPlatform().start(() -> DiskReserve.callWithSpace(path, /* isUrgent= */ true, () -> {
-            if (isFull.get()) {
-                throw new UncheckedIOException(new IOException("No space left on device"));
-            }
-            return "written";
-        }));
+        Thread logWriter = Thread.ofPlatform()
+                .start(() -> DiskReserve.callWithSpace(
+                        path,
+                        /* isUrgent= */ true,
+                        () -> {
+                            if (isFull.get()) {
+                                throw new UncheckedIOException(new IOException("No space left on device"));
+                            }
+                            return "written";
+                        }));
         try {
             while (logWriter.getState() != Thread.State.TIMED_WAITING) {
                 Thread.sleep(10);
