@@ -5,8 +5,12 @@ import static io.stitchgraph.simulation.Draws.drawElement;
 import static io.stitchgraph.simulation.Draws.drawLogUniform;
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static io.stitchgraph.simulation.ScriptedRemovals.createEdge;
+import static io.stitchgraph.simulation.ScriptedRemovals.createStar;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.simulation.History.TextEdge;
@@ -31,11 +35,13 @@ class RemovalCatchUpTest {
     private static final int SEED_COUNT = Integer.getInteger("catchUpSeedCount", 8);
     private static final int REMOVAL_COUNT = 4;
     private static final int HUB_COUNT = 3;
+    private static final int CUSTOMER_COUNT = 16;
 
     private SplittableRandom random;
     private ScriptedRemovals removals;
     private final List<TextEdge> sentEdges = new ArrayList<>();
     private int keyCount;
+    private long activeVersion;
 
     static IntStream streamSeeds() {
         return IntStream.rangeClosed(1, SEED_COUNT);
@@ -69,6 +75,87 @@ class RemovalCatchUpTest {
         assertThat(graph.nodeCount()).isEqualTo(expected.get("nodeCount"));
         assertThat(graph.componentCount()).isEqualTo(expected.get("componentCount"));
         removals.script.recoverAndAudit();
+    }
+
+    /** Each customer's label is kept by nodes that were first to be removed, and is then absorbed through a matching edge. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void needsOneAttemptWhileDormantCustomersReturn(int shardCount) {
+        removals = new ScriptedRemovals(1, 6, shardCount, 8);
+        activeVersion = removals.writeEdges(createStar("active", 50));
+        long version = removals.writeEdges(createCustomerEdges("card:", "device:"));
+
+        int attemptCount = runRemoval(
+                version,
+                () -> removals.writeEdges(IntStream.range(0, CUSTOMER_COUNT).mapToObj(index -> createEdge("card:" + index, "account:" + index)).toList()),
+                () -> removals.writeEdges(IntStream.range(0, CUSTOMER_COUNT)
+                        .mapToObj(index -> createEdge("active" + index, "device:" + index))
+                        .toList()));
+
+        assertThat(attemptCount).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void needsOneAttemptWhileIsolatedNodesAreUnbanned(int shardCount) {
+        assertThat(unbanIsolatedNodes(shardCount, /* bansCards= */ false)).isOne();
+    }
+
+    /** One node of each customer keeps the label for its ban, and the other gets a unit. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void keepsTheIdWhenOneOfTwoIsolatedNodesIsUnbanned(int shardCount) {
+        assertThat(unbanIsolatedNodes(shardCount, /* bansCards= */ true)).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "a round cannot pass a label to a part that is not among its changes")
+    void needsOneAttemptWhenOneOfTwoIsolatedNodesIsUnbanned() {
+        assertThat(unbanIsolatedNodes(3, /* bansCards= */ true)).isOne();
+    }
+
+    private int unbanIsolatedNodes(int shardCount, boolean bansCards) {
+        removals = new ScriptedRemovals(1, 6, shardCount, 8);
+        activeVersion = removals.writeEdges(createStar("active", 50));
+        long version = removals.writeEdges(createCustomerEdges("card:", "device:"));
+        for (int index = 0; index < CUSTOMER_COUNT; index++) {
+            removals.writeBan("account:" + index, true);
+            removals.writeBan("card:" + index, bansCards);
+        }
+
+        int attemptCount = runRemoval(
+                version,
+                () -> IntStream.range(0, 8).forEach(index -> removals.writeBan("account:" + index, false)),
+                () -> {
+                    IntStream.range(4, 12).forEach(index -> removals.writeBan("card:" + index, false));
+                    removals.writeBan("account:0", true);
+                    removals.writeEdges(List.of(createEdge("account:1", "phone:1"), createEdge("active", "device:2")));
+                });
+
+        assertThat(removals.script.readNode(0, "account:5").size()).isZero();
+        return attemptCount;
+    }
+
+    private static List<TextEdge> createCustomerEdges(String... prefixes) {
+        return IntStream.range(0, CUSTOMER_COUNT)
+                .boxed()
+                .flatMap(index -> Stream.of(prefixes).map(prefix -> createEdge("account:" + index, prefix + index)))
+                .toList();
+    }
+
+    /** Removes the edges after activeVersion and up to version, with each of the changes in a round of its own. Returns the count of attempts. */
+    private int runRemoval(long version, Runnable firstChanges, Runnable secondChanges) {
+        removals.dropCalls(call -> call instanceof StageRequest.Reserve);
+        Remover remover = removals.startRemoval(Selection.selectVersions(activeVersion + 1, version), /* removesIsolatedNodes= */ true);
+        removals.waitForDrop();
+        firstChanges.run();
+        removals.dropCalls(call -> call instanceof StageRequest.Pause pause && pause.timeoutMillis() > 0);
+        removals.script.runFor(Duration.ofSeconds(1));
+        secondChanges.run();
+        removals.stopDropping();
+        removals.runAudit(removals.waitForResult(remover).version());
+        removals.script.recoverAndAudit();
+        return remover.getRecord().attempt().number();
     }
 
     private Selection prepareRemoval() {

@@ -144,10 +144,8 @@ final class CatchUpRound implements EdgeExchange.Receiver {
         boolean isKept = !state.isRemovable(keyIndex, isBanned);
         if (liveLabel == Labels.NONE) {
             throw new IllegalStateException("a key of an edge or a delta has no node at version=" + version);
-        } else if (wasBanned && !isKept) {
-            // Its label might have to pass to a part that is not among the changes.
-            throw new JobException(JobFailure.Cause.UNAVAILABLE, "an isolated node was unbanned during the removal");
         }
+        // An isolated node that is unbanned leaves its vertex empty.
         long vertex = Labels.NONE;
         if (wasKept) {
             vertex = assignment == SplitState.ATTACHED ? oldLabel : state.followLinks(assignment);

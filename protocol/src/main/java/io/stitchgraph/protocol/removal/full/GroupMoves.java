@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.removal.full;
 
+import io.stitchgraph.protocol.job.JobException;
+import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.platform.ByteReader;
@@ -77,11 +79,16 @@ final class GroupMoves {
                 requestEnds.append(keyIndexes.getLength());
                 continue;
             }
+            boolean isCheck = isCheck(requestEnds.getLength());
+            boolean lacksUnit = requestUnits.get(requestEnds.getLength()) == Labels.NONE;
             Slice<byte[]> members = replica.getIndex(oldVersion)
                     .listMembers(vertex, oldVersion, /* bannedOnly= */ false, memberPosition, MEMBERS_PER_SLICE);
             for (byte[] key : members.items()) {
                 int keyIndex = state.keys.addKey(key, 0, key.length);
-                if (state.getAssignment(keyIndex) == SplitState.ATTACHED) {
+                long assignment = state.getAssignment(keyIndex);
+                // All nodes of the vertex may reach it by links. Moving those too gives their group a unit.
+                if (assignment == SplitState.ATTACHED
+                        || (SplitState.isUnit(assignment) && (isCheck || (lacksUnit && state.followLinks(assignment) == vertex)))) {
                     keyIndexes.append(keyIndex);
                 }
             }
@@ -92,6 +99,11 @@ final class GroupMoves {
             cost += members.nextPosition() == null ? members.items().size() : MEMBERS_PER_SLICE;
         }
         return requestEnds.getLength() < requestVertices.getLength();
+    }
+
+    /** A request with its own vertex as the unit moves nothing. It checks that no part remains of a label which is to end. */
+    private boolean isCheck(int request) {
+        return requestUnits.get(request) == requestVertices.get(request);
     }
 
     private int getStart(int request) {
@@ -108,6 +120,9 @@ final class GroupMoves {
         protected void writeRecords(int row, Outbox outbox) {
             int groupRow = groups.findDetachedGroup(row);
             long vertex = groups.getVertex(row);
+            if (groups.hasLostKeeper(row)) {
+                groups.forEachMemberShard(vertex, shardId -> outbox.beginRecord(shardId).writeVarint(vertex).writeVarint(0).writeVarint(vertex));
+            }
             if (groupRow == GroupTable.ABSENT || SplitState.isUnit(vertex)) {
                 return;
             }
@@ -139,6 +154,10 @@ final class GroupMoves {
         @Override
         protected void writeRecords(int request, Outbox outbox) {
             if (getStart(request) < requestEnds.get(request)) {
+                if (isCheck(request)) {
+                    // The label would have to pass to a part that is not among the changes.
+                    throw new JobException(JobFailure.Cause.UNAVAILABLE, "an isolated node that kept the id of a split component was unbanned during the removal");
+                }
                 if (requestUnits.get(request) == Labels.NONE) {
                     requestUnits.set(request, state.createUnit());
                 }
