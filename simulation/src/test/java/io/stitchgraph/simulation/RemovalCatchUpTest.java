@@ -8,9 +8,6 @@ import static io.stitchgraph.simulation.ScriptedRemovals.createEdge;
 import static io.stitchgraph.simulation.ScriptedRemovals.createStar;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.simulation.History.TextEdge;
@@ -23,8 +20,11 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Removals of hubs, ranges and loads while dense writes join, ban and extend the parts. Each attempt is held at two points, so that the
@@ -87,7 +87,9 @@ class RemovalCatchUpTest {
 
         int attemptCount = runRemoval(
                 version,
-                () -> removals.writeEdges(IntStream.range(0, CUSTOMER_COUNT).mapToObj(index -> createEdge("card:" + index, "account:" + index)).toList()),
+                () -> removals.writeEdges(IntStream.range(0, CUSTOMER_COUNT)
+                        .mapToObj(index -> createEdge("card:" + index, "account:" + index))
+                        .toList()),
                 () -> removals.writeEdges(IntStream.range(0, CUSTOMER_COUNT)
                         .mapToObj(index -> createEdge("active" + index, "device:" + index))
                         .toList()));
@@ -109,7 +111,9 @@ class RemovalCatchUpTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "a round cannot pass a label to a part that is not among its changes")
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "a round cannot pass a label to a part that is not among its changes")
     void needsOneAttemptWhenOneOfTwoIsolatedNodesIsUnbanned() {
         assertThat(unbanIsolatedNodes(3, /* bansCards= */ true)).isOne();
     }
@@ -146,7 +150,8 @@ class RemovalCatchUpTest {
     /** Removes the edges after activeVersion and up to version, with each of the changes in a round of its own. Returns the count of attempts. */
     private int runRemoval(long version, Runnable firstChanges, Runnable secondChanges) {
         removals.dropCalls(call -> call instanceof StageRequest.Reserve);
-        Remover remover = removals.startRemoval(Selection.selectVersions(activeVersion + 1, version), /* removesIsolatedNodes= */ true);
+        Remover remover = removals.startRemoval(
+                Selection.selectVersions(activeVersion + 1, version), /* removesIsolatedNodes= */ true);
         removals.waitForDrop();
         firstChanges.run();
         removals.dropCalls(call -> call instanceof StageRequest.Pause pause && pause.timeoutMillis() > 0);

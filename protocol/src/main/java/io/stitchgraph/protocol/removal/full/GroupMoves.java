@@ -1,14 +1,14 @@
 package io.stitchgraph.protocol.removal.full;
 
-import io.stitchgraph.protocol.job.JobException;
-import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.job.IndexExchange;
+import io.stitchgraph.protocol.job.JobException;
 import io.stitchgraph.protocol.job.Outbox;
 import io.stitchgraph.protocol.job.Worker;
+import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.protocol.restitch.LongArray;
 import io.stitchgraph.protocol.restitch.ReplicaReader;
 import io.stitchgraph.protocol.restitch.Vertices;
@@ -88,7 +88,8 @@ final class GroupMoves {
                 long assignment = state.getAssignment(keyIndex);
                 // All nodes of the vertex may reach it by links. Moving those too gives their group a unit.
                 if (assignment == SplitState.ATTACHED
-                        || (SplitState.isUnit(assignment) && (isCheck || (lacksUnit && state.followLinks(assignment) == vertex)))) {
+                        || (SplitState.isUnit(assignment)
+                                && (isCheck || (lacksUnit && state.followLinks(assignment) == vertex)))) {
                     keyIndexes.append(keyIndex);
                 }
             }
@@ -121,7 +122,12 @@ final class GroupMoves {
             int groupRow = groups.findDetachedGroup(row);
             long vertex = groups.getVertex(row);
             if (groups.hasLostKeeper(row)) {
-                groups.forEachMemberShard(vertex, shardId -> outbox.beginRecord(shardId).writeVarint(vertex).writeVarint(0).writeVarint(vertex));
+                groups.forEachMemberShard(
+                        vertex,
+                        shardId -> outbox.beginRecord(shardId)
+                                .writeVarint(vertex)
+                                .writeVarint(0)
+                                .writeVarint(vertex));
             }
             if (groupRow == GroupTable.ABSENT || SplitState.isUnit(vertex)) {
                 return;
@@ -156,7 +162,9 @@ final class GroupMoves {
             if (getStart(request) < requestEnds.get(request)) {
                 if (isCheck(request)) {
                     // The label would have to pass to a part that is not among the changes.
-                    throw new JobException(JobFailure.Cause.UNAVAILABLE, "an isolated node that kept the id of a split component was unbanned during the removal");
+                    throw new JobException(
+                            JobFailure.Cause.UNAVAILABLE,
+                            "an isolated node that kept the id of a split component was unbanned during the removal");
                 }
                 if (requestUnits.get(request) == Labels.NONE) {
                     requestUnits.set(request, state.createUnit());

@@ -183,7 +183,8 @@ final class LabelGroups {
 
     /** Returns true if the vertex at row is a label that this round has emptied, and no group keeps its live label. */
     boolean hasLostKeeper(int row) {
-        return emptiedLabels.findKey(getVertex(row)) != LongDictionary.ABSENT && keepers.get((int) labelRows.get(row)) == 0;
+        return emptiedLabels.findKey(getVertex(row)) != LongDictionary.ABSENT
+                && keepers.get((int) labelRows.get(row)) == 0;
     }
 
     /** Returns the unit of a group, or NONE if it has none yet. */
