@@ -65,12 +65,16 @@ final class ResponseChecker {
         }
     }
 
+    /** The lag counts back from the server's response, which is known only to follow the request's start. */
+    long findMinVersion(Exchange exchange, long lagMillis) {
+        return acknowledgedVersions.getVersionBefore(exchange.startMicros() - lagMillis * 1000);
+    }
+
     void checkLag(Exchange exchange, long version, JsonNode lag, long maxLagMillis) {
         if (!lag.isIntegralNumber() || lag.asLong() < 0 || lag.asLong() > maxLagMillis) {
             report.addViolation(Rule.FRESHNESS, "lagMillis must be 0 to " + maxLagMillis, exchange);
         }
-        // The lag counts back from the server's response, which is known only to follow the request's start.
-        long minVersion = acknowledgedVersions.getVersionBefore(exchange.startMicros() - lag.asLong() * 1000);
+        long minVersion = findMinVersion(exchange, lag.asLong());
         report.addCount(lag.asLong() > 0 ? "stale answers" : "fresh answers", 1);
         if (version < minVersion) {
             report.addViolation(

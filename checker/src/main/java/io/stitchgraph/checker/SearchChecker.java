@@ -54,8 +54,12 @@ final class SearchChecker {
         Request request = exchange.request();
         if (request.path().equals(Request.PATHS)) {
             String version = request.query().get("version");
+            long maxLagMillis = Long.parseLong(request.query().getOrDefault("maxLagMillis", "0"));
             paths.checkBlockedStart(
-                    parsePathSearch(request), version == null ? Long.MAX_VALUE : Long.parseLong(version), exchange);
+                    parsePathSearch(request),
+                    version == null ? responses.findMinVersion(exchange, maxLagMillis) : Long.parseLong(version),
+                    version == null ? Long.MAX_VALUE : Long.parseLong(version),
+                    exchange);
         } else {
             report.addViolation(Rule.ERRORS, "only a search may fail for a block", exchange);
         }
@@ -75,7 +79,8 @@ final class SearchChecker {
             } else if (code.equals("LIMIT_EXCEEDED") && maxLagMillis == 0) {
                 paths.checkLimitExceeded(search, version, exchange);
             } else if (code.equals("FAILED_PRECONDITION")) {
-                paths.checkBlockedStart(search, version, exchange);
+                paths.checkBlockedStart(
+                        search, !exchange.parseResponse().path("skippedEdges").isEmpty(), version, exchange);
             }
             return;
         }

@@ -68,11 +68,16 @@ public final class PathChecker {
         }
     }
 
-    /** Checks that a search for a ban, which has read maxVersion or an earlier one, was allowed to fail for a blocked start key. */
-    public void checkBlockedStart(Search search, long maxVersion, Object evidence) {
+    /** Like the other overload, for the check of a write at version. One that has skipped edges may have met an earlier block. */
+    public void checkBlockedStart(Search search, boolean hasSkippedEdges, long version, Object evidence) {
+        checkBlockedStart(search, hasSkippedEdges ? 0 : version, version, evidence);
+    }
+
+    /** Checks that a search for a ban, which has read a version from minVersion to maxVersion, was allowed to fail for a blocked start key. */
+    public void checkBlockedStart(Search search, long minVersion, long maxVersion, Object evidence) {
         findings.addCount("searches from a blocked key", 1);
         if (search.target() != null
-                || search.startKeys().stream().noneMatch(key -> history.isBlocked(key, 0, maxVersion))) {
+                || search.startKeys().stream().noneMatch(key -> history.isBlocked(key, minVersion, maxVersion))) {
             findings.addViolation(Rule.ERRORS, "a search has failed for a block that none of its keys has", evidence);
         }
     }

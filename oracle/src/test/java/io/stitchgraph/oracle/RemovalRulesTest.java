@@ -181,6 +181,22 @@ class RemovalRulesTest {
         assertThat(violations).anyMatch(violation -> violation.contains("must keep this edge"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false, 1", "2, false, 0", "5, false, 1", "5, true, 0"})
+    void reportsSearchThatFailsForBlockOutsideItsVersions(
+            long version, boolean hasSkippedEdges, int expectedViolationCount) {
+        var history = new StoredHistory(new FinalGraph(findings));
+        history.addRemovals(
+                List.of(createRemoval(new Removal.Nodes(Set.of("a"), true), 2, 0)), new FinalGraph(findings));
+        history.addUnblock(List.of("a"), 3);
+
+        new Oracle(history, findings)
+                .getPathChecker()
+                .checkBlockedStart(new Search(List.of("a"), null, 4, 30, List.of(), 100), hasSkippedEdges, version, "");
+
+        assertThat(violations).hasSize(expectedViolationCount);
+    }
+
     private static Removal createRemoval(Removal.Selector selector, long version, long removedEdgeCount) {
         return new Removal(selector, false, new Outcome(10, 20, 0, 0, version), 12, removedEdgeCount);
     }

@@ -119,7 +119,16 @@ final class SearchClient {
                             (checker, evidence) -> checker.checkLimitExceeded(search, version, evidence));
                 } else if (failure.code() == ErrorCode.FAILED_PRECONDITION) {
                     addCheck(
-                            call, version, (checker, evidence) -> checker.checkBlockedStart(search, version, evidence));
+                            call,
+                            version,
+                            (checker, evidence) -> checker.checkBlockedStart(
+                                    search,
+                                    !call.getResult()
+                                            .components()
+                                            .skippedEdges()
+                                            .isEmpty(),
+                                    version,
+                                    evidence));
                 }
             }
         }
