@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 final class ConstrainedServers {
     /** Precedes each command, whose servers inherit the limits. */
     static final List<String> COMMAND_PREFIX =
-            List.of("prlimit", "--nofile=512:512", "env", "STITCHGRAPH_SERVER_JAVA_OPTS=-Xms320m -Xmx320m");
+            List.of("prlimit", "--nofile=256:256", "env", "STITCHGRAPH_SERVER_JAVA_OPTS=-Xms320m -Xmx320m");
 
     private static final int SHARDS_PER_SERVER = 6;
 

@@ -60,10 +60,18 @@ final class Recorder {
     private final RandomGenerator random;
     private final RequestGenerator generator = new RequestGenerator();
 
+    private boolean startsWithRetention;
+
     Recorder(HistoryFile history, RecordingClient client, long seed) {
         this.history = history;
         this.client = client;
         random = new SplittableRandom(seed);
+    }
+
+    /** Makes every fault meet files that a retention has replaced. In a short run, the first one may otherwise follow all faults. */
+    Recorder setStartsWithRetention(boolean startsWithRetention) {
+        this.startsWithRetention = startsWithRetention;
+        return this;
     }
 
     void recordHistory(Workload.Intensity intensity, FaultPhase faultPhase) throws IOException, InterruptedException {
@@ -73,6 +81,10 @@ final class Recorder {
         var retentions = new RetentionClient(client, generator, operations, probes);
         var removals = new RemovalClient(client, generator, operations, retentions);
         removals.prepareExpiries(random, history::getTimeMicros);
+        if (startsWithRetention) {
+            removals.runOperation(random, RemovalClient.Kind.RETENTION);
+            retentions.finishRetentions(random);
+        }
         for (int count = 0; count < RequestGenerator.INITIAL_GIANT_SIZE; count += PRELOAD_BATCH_SIZE) {
             generator.setPreloadVersion(sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE))
                     .parseVersion());

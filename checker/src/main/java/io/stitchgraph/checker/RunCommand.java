@@ -102,7 +102,7 @@ final class RunCommand implements Callable<Integer> {
             cluster.runCommand("start", "--servers", serverCount, "--base-port", basePort);
             try (var client = new RecordingClient(history, cluster.getUrl(0), null, null, load.isBesideBench)) {
                 var intensity = isShort ? Workload.Intensity.SHORT : Workload.Intensity.FULL;
-                new Recorder(history, client, seed).recordHistory(load.applyTo(intensity), runner -> {
+                new Recorder(history, client, seed).setStartsWithRetention(isConstrained).recordHistory(load.applyTo(intensity), runner -> {
                     var injector = new FaultInjector(
                             cluster,
                             outputDirectory.resolve("older-disk"),

@@ -122,6 +122,11 @@ public final class ColumnNames {
                 || GENERIC_KEY.matcher(normalizeName(field)).matches();
     }
 
+    /** Like isKeyName, but false for a word such as "user", which may be an id. */
+    public static boolean isUnambiguousKeyName(String field) {
+        return isKeyName(field) && !isBareKind(field);
+    }
+
     public static boolean isKnownName(String field) {
         String name = normalizeName(field);
         return !name.isEmpty() && KNOWN.matcher(name).matches();

@@ -1,5 +1,6 @@
 package io.stitchgraph.importer.record;
 
+import io.stitchgraph.importer.column.ColumnNames;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.Edge;
@@ -97,9 +98,9 @@ public final class RowMapper {
         columnRules.checkColumns();
     }
 
-    /** Receives a header that no option has stated. That of the documented format is beyond doubt. */
+    /** Receives a header that no option has stated. One with a name such as node or account_id is beyond doubt. */
     public void acceptDetectedHeader(Row header) {
-        if (mapping.isBanList() && !header.fields().contains("node")) {
+        if (mapping.isBanList() && header.fields().stream().noneMatch(ColumnNames::isUnambiguousKeyName)) {
             sink.addHeaderKey(header.lineNumber(), getKey(header, keys[0]));
         }
     }
