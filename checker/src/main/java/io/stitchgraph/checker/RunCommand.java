@@ -102,18 +102,20 @@ final class RunCommand implements Callable<Integer> {
             cluster.runCommand("start", "--servers", serverCount, "--base-port", basePort);
             try (var client = new RecordingClient(history, cluster.getUrl(0), null, null, load.isBesideBench)) {
                 var intensity = isShort ? Workload.Intensity.SHORT : Workload.Intensity.FULL;
-                new Recorder(history, client, seed).setStartsWithRetention(isConstrained).recordHistory(load.applyTo(intensity), runner -> {
-                    var injector = new FaultInjector(
-                            cluster,
-                            outputDirectory.resolve("older-disk"),
-                            runner,
-                            seed,
-                            launcher,
-                            Objects.requireNonNullElse(nextLauncher, launcher));
-                    for (FaultType type : createSchedule()) {
-                        injector.injectFault(type);
-                    }
-                });
+                new Recorder(history, client, seed)
+                        .setStartsWithRetention(isConstrained)
+                        .recordHistory(load.applyTo(intensity), runner -> {
+                            var injector = new FaultInjector(
+                                    cluster,
+                                    outputDirectory.resolve("older-disk"),
+                                    runner,
+                                    seed,
+                                    launcher,
+                                    Objects.requireNonNullElse(nextLauncher, launcher));
+                            for (FaultType type : createSchedule()) {
+                                injector.injectFault(type);
+                            }
+                        });
             }
         }
         int exitCode = CheckHistoryCommand.printReport(HistoryChecker.checkHistory(historyFile, List.of()));

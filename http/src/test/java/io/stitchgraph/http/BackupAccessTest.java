@@ -14,6 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who may change a restore and the record of a standby, and what a salvage withholds. */
 class BackupAccessTest {
@@ -63,6 +64,25 @@ class BackupAccessTest {
         recordStandby("rotated", 13).assertJson(formatStandby(13, "rotated"));
         recordStandby("admin", 0).assertJson("{'standbys':[]}");
         assertThat(server.service.operations.retention.standbyVersions()).isEmpty();
+    }
+
+    @Test
+    void refusesRecordOfAVersionThatTheSourceLacks() throws IOException {
+        recordStandby("analyst", 21).assertError(400, "INVALID_ARGUMENT");
+
+        listStandbys().assertJson("{'standbys':[]}");
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "release 0.6.0 deletes the version, and leaves the lease")
+    void forgetsStandbyWhosePromotionTheEarlierReleaseHasRecorded() throws IOException {
+        recordStandby("replicate", 10);
+
+        server.service.operations.retention = server.service.operations.retention.withStandby("b2", 0);
+
+        listStandbys().assertJson("{'standbys':[]}");
     }
 
     @Test

@@ -76,6 +76,15 @@ class ExactRestoreTest {
     }
 
     @Test
+    void staysExactAfterAnUnforcedBeginningForAnotherCluster() {
+        long restoreId = beginRestore(EXPORT_VERSION);
+
+        applyStep(new RestoreStep.Begin(0, "other", EXPORT_VERSION + 1, false));
+
+        assertThat(finishRestore(restoreId)).isEqualTo(ImportState.Mode.RESTORED);
+    }
+
+    @Test
     void clusterWithBlockBecomesNoExactCopy() {
         removeNode(/* blocks= */ true);
 

@@ -195,7 +195,7 @@ public final class ExportCommand implements Callable<Integer> {
                         .println(
                                 reader.lacksBlocks()
                                         ? "the root has not answered, so this salvage has no blocks; after its restore, repeat all erasures and the recent removals"
-                                        : "a salvage can have what a recent removal without a block has taken; repeat those removals after its restore");
+                                        : "a salvage has only the blocks and removals that the cluster still has; after its restore, repeat all erasures and removals that it may have lost");
             }
         }
     }

@@ -417,6 +417,24 @@ class IncrementIT extends RestoreTestBase {
         }
     }
 
+    @Test
+    void keepsBlockBesideOlderExportOfAClusterWithHigherVersions() throws Exception {
+        String ofCopy = directory.resolve("copy.jsonl").toString();
+        copyClient.writeEdges(List.of(new Edge("account:erased", "card:erased")));
+        runRemoval(Removal.ofNodes(List.of("account:erased"), true));
+        runSuccessfully(copy, "export", "--output", ofCopy);
+        String ofSource = exportGraph("source.jsonl");
+        replaceCopyWithEmptyCluster();
+
+        runCommand(copy, "import", "--restore", ofCopy, ofSource);
+
+        assertThat(copyClient
+                        .readComponents(List.of("account:erased"), ReadMode.FRESH)
+                        .components())
+                .extracting(component -> component.exists())
+                .containsExactly(false);
+    }
+
     private void replaceCopyWithEmptyCluster() throws Exception {
         deleteCopy();
         openCopy(LocalCluster.start(

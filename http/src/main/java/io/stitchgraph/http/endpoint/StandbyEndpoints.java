@@ -32,8 +32,11 @@ record StandbyEndpoints(GraphService service) {
         var standby = new StandbyTable.Standby(
                 report.clusterId(), report.version(), chooseOwner(exchange, table.findStandby(report.clusterId())));
         exchange.<ImportState.Status>callService(
-                callback -> service.getImports().readState(query.getTimeoutMillis(), callback),
-                fresh -> storeEntries(query, exchange, table.createChanges(standby, fresh.version())));
+                callback -> service.getImports().readState(query.getTimeoutMillis(), callback), fresh -> {
+                    // No erasure would wait for a standby with such a version.
+                    Query.checkRange("version", report.version(), 0, fresh.version());
+                    storeEntries(query, exchange, table.createChanges(standby, fresh.version()));
+                });
     }
 
     /** Returns the name of the token that owns the record after this call, or throws a 403. A revoked token owns nothing. */

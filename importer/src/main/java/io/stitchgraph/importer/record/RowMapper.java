@@ -1,10 +1,10 @@
 package io.stitchgraph.importer.record;
 
-import io.stitchgraph.importer.column.ColumnNames;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.importer.column.ColumnMapping;
+import io.stitchgraph.importer.column.ColumnNames;
 import io.stitchgraph.importer.column.ColumnRules;
 import io.stitchgraph.importer.column.FieldShapes;
 import io.stitchgraph.importer.column.IdSpaces;

@@ -12,6 +12,7 @@ import io.stitchgraph.importer.record.RecordSink;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,9 +36,10 @@ public final class EndedBlocks {
         long oldestVersion = blocks.values().stream()
                 .flatMap(versions -> versions.values().stream())
                 .reduce(Long.MAX_VALUE, Math::min);
-        if (sink.getExports().getAllFiles().stream()
-                .mapToLong(ExportSummary::getVersion)
-                .allMatch(version -> version <= oldestVersion)) {
+        List<ExportSummary> files = sink.getExports().getAllFiles();
+        // The versions of two clusters say nothing about their order, so the block wins.
+        if (files.stream().map(ExportSummary::findClusterId).distinct().count() > 1
+                || files.stream().allMatch(file -> file.getVersion() <= oldestVersion)) {
             return;
         }
         if (!IntStream.range(0, plan.files().getSourceCount()).allMatch(plan.files()::isRereadable)) {

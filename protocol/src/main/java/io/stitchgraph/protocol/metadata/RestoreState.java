@@ -141,14 +141,13 @@ public record RestoreState(
         return switch (step) {
             case RestoreStep.Begin begin
             when mayBeExact() && admitsOtherExport(begin) -> withOtherWrites().applyStep(begin);
+            // Without isForced, the loader may still refuse the export of a second cluster.
+            case RestoreStep.Begin begin when !begin.isForced() && isOtherCluster(begin.clusterId()) -> this;
             case RestoreStep.Begin begin ->
                 new RestoreState(
                         id,
                         lastReadableVersion,
-                        // Without isForced, the loader may still refuse the export of a second cluster.
-                        clusterIds.isEmpty() || begin.isForced()
-                                ? addClusterIds(Stream.of(begin.clusterId()))
-                                : clusterIds,
+                        addClusterIds(Stream.of(begin.clusterId())),
                         Math.max(newestVersion, begin.exportVersion()),
                         minVersion,
                         exports);
@@ -209,6 +208,10 @@ public record RestoreState(
                 loaded.stream().map(Export::version).distinct().toList(),
                 clusterIds.isEmpty() ? "" : clusterIds.getFirst(),
                 lastReadableVersion > 0);
+    }
+
+    private boolean isOtherCluster(String clusterId) {
+        return !clusterId.isEmpty() && !clusterIds.isEmpty() && !clusterIds.contains(clusterId);
     }
 
     private static boolean isOtherWrites(Export export) {
