@@ -89,7 +89,7 @@ final class BanSender {
 
     /**
      * Leaves out each change that another cluster has got before, if this one began with a decision on its node that is
-     * later than the record. That decision is the record's own, a later record's or an analyst's.
+     * later than the record. That decision is an analyst's, or that of any record which was applied with a delay.
      */
     List<Item> dropOutdatedReplays(List<Item> batch, BanProgress.Start start) {
         List<Item> items = new ArrayList<>();
@@ -103,7 +103,11 @@ final class BanSender {
                     || (timestamp != null && lastEvent.time().toEpochMilli() < timestamp)) {
                 items.add(item);
             } else if (lastEvent.banned() != item.change().banned()) {
-                skippedRecords.addRecord(item.record(), new DataException(SUPERSEDED));
+                skippedRecords.addRecord(
+                        item.record(),
+                        new DataException(
+                                "this cluster began with an opposite decision on its node, which an analyst or an"
+                                        + " earlier or later record has made; send it again if it still holds"));
             }
         }
         return items;

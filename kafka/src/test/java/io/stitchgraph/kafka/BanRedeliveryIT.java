@@ -39,6 +39,7 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted redeliveries to writers in this JVM, which stand for successive tasks, with a real broker and cluster. */
 @Timeout(200)
@@ -288,6 +289,26 @@ class BanRedeliveryIT {
         assertThat(selectBanned("a", "b", "c")).containsExactly("a");
         assertThat(listHistory("b")).hasSize(2);
         assertThat(reportedOffsets).containsExactly(0L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "a copied decision does not show which record has made it")
+    void replaysBanThatFollowsCopiedUnbanOfEarlierRecord() {
+        try (var progressTopic = new BanProgressTopic(new SinkConfig(properties));
+                var lease = progressTopic.acquireLease(
+                        new TopicPartition(topic, 0), progressTopic.readTopicId(topic), "earlier")) {
+            lease.writeProgress(BanProgress.decode("3 3 7", null));
+        }
+        writeDecision("a", true);
+        writeDecision("a", false);
+
+        createWriter(reporter)
+                .writeRecords(
+                        List.of(createRecord(0, "a", true), createRecord(1, "a", false), createRecord(2, "a", true)));
+
+        assertThat(selectBanned("a")).containsExactly("a");
     }
 
     @Test

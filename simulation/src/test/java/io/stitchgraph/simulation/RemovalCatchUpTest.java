@@ -118,8 +118,20 @@ class RemovalCatchUpTest {
         assertThat(unbanIsolatedNodes(3, /* bansCards= */ true)).isOne();
     }
 
+    /** A worker of 0.6.0 would give the remaining part another id. */
+    @Test
+    void startsAnotherAttemptAfterUnbanOfIsolatedNodeBeforeFinalization() {
+        removals = new ScriptedRemovals(1, ScriptedCluster.createBeforeFinalization(1, 6, 3));
+
+        assertThat(unbanIsolatedNodes(/* bansCards= */ false)).isGreaterThan(1);
+    }
+
     private int unbanIsolatedNodes(int shardCount, boolean bansCards) {
         removals = new ScriptedRemovals(1, 6, shardCount, 8);
+        return unbanIsolatedNodes(bansCards);
+    }
+
+    private int unbanIsolatedNodes(boolean bansCards) {
         activeVersion = removals.writeEdges(createStar("active", 50));
         long version = removals.writeEdges(createCustomerEdges("card:", "device:"));
         for (int index = 0; index < CUSTOMER_COUNT; index++) {

@@ -49,7 +49,11 @@ final class ScriptedRemovals {
     private int droppedCount;
 
     ScriptedRemovals(long seed, int serverCount, int shardCount, int windowEntryCount) {
-        script = new ScriptedCluster(seed, serverCount, shardCount, 25, windowEntryCount);
+        this(seed, new ScriptedCluster(seed, serverCount, shardCount, 25, windowEntryCount));
+    }
+
+    ScriptedRemovals(long seed, ScriptedCluster script) {
+        this.script = script;
         client = script.client;
         caller = new OperationCaller(script.cluster, client, new SplittableRandom(seed));
     }

@@ -7,8 +7,10 @@ import io.stitchgraph.core.delta.DeltaWriter;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.job.IndexExchange;
+import io.stitchgraph.protocol.job.JobException;
 import io.stitchgraph.protocol.job.Outbox;
 import io.stitchgraph.protocol.job.Worker;
+import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.protocol.restitch.LongArray;
 import io.stitchgraph.protocol.restitch.LongDictionary;
 import io.stitchgraph.protocol.restitch.ReplicaReader;
@@ -31,6 +33,10 @@ final class CatchUpRound implements EdgeExchange.Receiver {
     private final SplitState state;
     private final long oldVersion;
     private final long version;
+
+    /** False while workers may run release 0.6.0, which lacks the check of {@link GroupMoves} for a label's remaining parts. */
+    private final boolean isFinalized;
+
     private final DeltaBatch batch;
     private final LabelGroups groups;
 
@@ -58,7 +64,9 @@ final class CatchUpRound implements EdgeExchange.Receiver {
             LiveSummaries summaries,
             SplitState state,
             long oldVersion,
-            long version) {
+            long version,
+            boolean isFinalized) {
+        this.isFinalized = isFinalized;
         this.worker = worker;
         this.replica = replica;
         this.summaries = summaries;
@@ -142,6 +150,8 @@ final class CatchUpRound implements EdgeExchange.Receiver {
         boolean isKept = !state.isRemovable(keyIndex, isBanned);
         if (liveLabel == Labels.NONE) {
             throw new IllegalStateException("a key of an edge or a delta has no node at version=" + version);
+        } else if (wasBanned && !isKept && !isFinalized) {
+            throw new JobException(JobFailure.Cause.UNAVAILABLE, "an isolated node was unbanned during the removal");
         }
         // An isolated node that is unbanned leaves its vertex empty.
         long vertex = Labels.NONE;
