@@ -49,11 +49,7 @@ final class ScriptedRemovals {
     private int droppedCount;
 
     ScriptedRemovals(long seed, int serverCount, int shardCount, int windowEntryCount) {
-        this(seed, new ScriptedCluster(seed, serverCount, shardCount, 25, windowEntryCount));
-    }
-
-    ScriptedRemovals(long seed, ScriptedCluster script) {
-        this.script = script;
+        script = new ScriptedCluster(seed, serverCount, shardCount, 25, windowEntryCount);
         client = script.client;
         caller = new OperationCaller(script.cluster, client, new SplittableRandom(seed));
     }

@@ -33,10 +33,6 @@ final class CatchUpRound implements EdgeExchange.Receiver {
     private final SplitState state;
     private final long oldVersion;
     private final long version;
-
-    /** False while workers may run release 0.6.0, which lacks the check of {@link GroupMoves} for a label's remaining parts. */
-    private final boolean isFinalized;
-
     private final DeltaBatch batch;
     private final LabelGroups groups;
 
@@ -64,9 +60,7 @@ final class CatchUpRound implements EdgeExchange.Receiver {
             LiveSummaries summaries,
             SplitState state,
             long oldVersion,
-            long version,
-            boolean isFinalized) {
-        this.isFinalized = isFinalized;
+            long version) {
         this.worker = worker;
         this.replica = replica;
         this.summaries = summaries;
@@ -150,10 +144,10 @@ final class CatchUpRound implements EdgeExchange.Receiver {
         boolean isKept = !state.isRemovable(keyIndex, isBanned);
         if (liveLabel == Labels.NONE) {
             throw new IllegalStateException("a key of an edge or a delta has no node at version=" + version);
-        } else if (wasBanned && !isKept && !isFinalized) {
+        } else if (wasBanned && !isKept) {
+            // Its label might have to pass to a part that is not among the changes.
             throw new JobException(JobFailure.Cause.UNAVAILABLE, "an isolated node was unbanned during the removal");
         }
-        // An isolated node that is unbanned leaves its vertex empty.
         long vertex = Labels.NONE;
         if (wasKept) {
             vertex = assignment == SplitState.ATTACHED ? oldLabel : state.followLinks(assignment);

@@ -5,10 +5,8 @@ import io.stitchgraph.core.Slice;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.job.IndexExchange;
-import io.stitchgraph.protocol.job.JobException;
 import io.stitchgraph.protocol.job.Outbox;
 import io.stitchgraph.protocol.job.Worker;
-import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.protocol.restitch.LongArray;
 import io.stitchgraph.protocol.restitch.ReplicaReader;
 import io.stitchgraph.protocol.restitch.Vertices;
@@ -79,7 +77,6 @@ final class GroupMoves {
                 requestEnds.append(keyIndexes.getLength());
                 continue;
             }
-            boolean isCheck = isCheck(requestEnds.getLength());
             boolean lacksUnit = requestUnits.get(requestEnds.getLength()) == Labels.NONE;
             Slice<byte[]> members = replica.getIndex(oldVersion)
                     .listMembers(vertex, oldVersion, /* bannedOnly= */ false, memberPosition, MEMBERS_PER_SLICE);
@@ -88,8 +85,7 @@ final class GroupMoves {
                 long assignment = state.getAssignment(keyIndex);
                 // All nodes of the vertex may reach it by links. Moving those too gives their group a unit.
                 if (assignment == SplitState.ATTACHED
-                        || (SplitState.isUnit(assignment)
-                                && (isCheck || (lacksUnit && state.followLinks(assignment) == vertex)))) {
+                        || (lacksUnit && SplitState.isUnit(assignment) && state.followLinks(assignment) == vertex)) {
                     keyIndexes.append(keyIndex);
                 }
             }
@@ -100,11 +96,6 @@ final class GroupMoves {
             cost += members.nextPosition() == null ? members.items().size() : MEMBERS_PER_SLICE;
         }
         return requestEnds.getLength() < requestVertices.getLength();
-    }
-
-    /** A request with its own vertex as the unit moves nothing. It checks that no part remains of a label which is to end. */
-    private boolean isCheck(int request) {
-        return requestUnits.get(request) == requestVertices.get(request);
     }
 
     private int getStart(int request) {
@@ -121,14 +112,6 @@ final class GroupMoves {
         protected void writeRecords(int row, Outbox outbox) {
             int groupRow = groups.findDetachedGroup(row);
             long vertex = groups.getVertex(row);
-            if (groups.hasLostKeeper(row)) {
-                groups.forEachMemberShard(
-                        vertex,
-                        shardId -> outbox.beginRecord(shardId)
-                                .writeVarint(vertex)
-                                .writeVarint(0)
-                                .writeVarint(vertex));
-            }
             if (groupRow == GroupTable.ABSENT || SplitState.isUnit(vertex)) {
                 return;
             }
@@ -160,12 +143,6 @@ final class GroupMoves {
         @Override
         protected void writeRecords(int request, Outbox outbox) {
             if (getStart(request) < requestEnds.get(request)) {
-                if (isCheck(request)) {
-                    // The label would have to pass to a part that is not among the changes.
-                    throw new JobException(
-                            JobFailure.Cause.UNAVAILABLE,
-                            "an isolated node that kept the id of a split component was unbanned during the removal");
-                }
                 if (requestUnits.get(request) == Labels.NONE) {
                     requestUnits.set(request, state.createUnit());
                 }

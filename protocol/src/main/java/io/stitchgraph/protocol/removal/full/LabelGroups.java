@@ -67,9 +67,6 @@ final class LabelGroups {
     private final LongArray liveSizes;
     private final LongArray keepers;
 
-    /** The labels whose only node was isolated and has been unbanned. */
-    private final LongDictionary emptiedLabels;
-
     LabelGroups(Worker worker, SplitState state) {
         this.worker = worker;
         this.state = state;
@@ -81,7 +78,6 @@ final class LabelGroups {
         labels = new LongDictionary(worker.getMemory());
         liveSizes = new LongArray(worker.getMemory());
         keepers = new LongArray(worker.getMemory());
-        emptiedLabels = new LongDictionary(worker.getMemory());
     }
 
     static long createNodeVertex(int shardId, int keyIndex) {
@@ -137,9 +133,6 @@ final class LabelGroups {
         } else {
             NodeChange change = NodeChange.unpack(record.readVarint32());
             liveSizes.addValue(labelRow, change.liveSize());
-            if (change.size() < 0 && !SplitState.isUnit(vertex)) {
-                emptiedLabels.addKey(vertex);
-            }
             if (vertex != Labels.NONE) {
                 vertices.updateTotals(addVertex(vertex, labelRow), totals -> {
                     totals.size += change.size();
@@ -179,12 +172,6 @@ final class LabelGroups {
     int findDetachedGroup(int row) {
         int groupRow = groups.findRow(forest.findRoot(row));
         return groupRow + 1 == keepers.get((int) labelRows.get(row)) ? GroupTable.ABSENT : groupRow;
-    }
-
-    /** Returns true if the vertex at row is a label that this round has emptied, and no group keeps its live label. */
-    boolean hasLostKeeper(int row) {
-        return emptiedLabels.findKey(getVertex(row)) != LongDictionary.ABSENT
-                && keepers.get((int) labelRows.get(row)) == 0;
     }
 
     /** Returns the unit of a group, or NONE if it has none yet. */

@@ -7,7 +7,6 @@ import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
 import io.stitchgraph.protocol.gateway.upload.StageCalls;
@@ -42,7 +41,6 @@ public final class RemovalProgram implements JobProgram {
     private final RemovalPreview preview;
     private final GraphLabeler labeler;
     private final SplitState state;
-    private final boolean isFinalized;
     private @Nullable SplitWriter writer;
     private long version = UNPLANNED;
 
@@ -57,7 +55,6 @@ public final class RemovalProgram implements JobProgram {
         this.worker = worker;
         this.replica = replica;
         partitioner = context.partitioner();
-        isFinalized = context.view().getClusterVersion() >= ClusterVersionRange.RELEASE_070;
         stageCalls = gateway.getStageCalls();
         summaries =
                 new LiveSummaries(worker, replica, gateway, context.platform().loop());
@@ -129,7 +126,7 @@ public final class RemovalProgram implements JobProgram {
         } else if (oldVersion == newVersion) {
             next.run();
         } else {
-            new CatchUpRound(worker, replica, summaries, state, oldVersion, newVersion, isFinalized)
+            new CatchUpRound(worker, replica, summaries, state, oldVersion, newVersion)
                     .runRound(partitioner, openCursor(edges, oldVersion, /* skipsMatches= */ false), next);
         }
     }
