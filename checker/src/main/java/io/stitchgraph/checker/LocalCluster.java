@@ -37,6 +37,11 @@ final class LocalCluster implements AutoCloseable {
         this.directory = directory;
     }
 
+    /** Lets the launcher of a checkout build it, which the limits of {@link ConstrainedServers} would prevent. */
+    void buildLauncher() throws IOException, InterruptedException {
+        runProcess(List.of(launcher.toString(), "--version"));
+    }
+
     /** Runs a "cluster" subcommand on this cluster's directory. */
     void runCommand(String subcommand, Object... arguments) throws IOException, InterruptedException {
         var command = new ArrayList<>(commandPrefix);

@@ -95,6 +95,7 @@ final class RunCommand implements Callable<Integer> {
         System.out.println("Recording " + historyFile + " with seed " + seed);
         var cluster = new LocalCluster(launcher, serverCores, isConstrained, outputDirectory.resolve("cluster"));
         if (isConstrained) {
+            cluster.buildLauncher();
             ConstrainedServers.writeConfigs(outputDirectory.resolve("cluster"), serverCount, basePort, seed);
         }
         try (cluster;
