@@ -3,6 +3,28 @@
 A fault test that fails is never loosened, and one that is wrong is replaced with one as strict. A model that wrote none of the
 changes read every test, oracle and checker file that lost or changed lines from 0.4.0 (be3d480) to 55e804f.
 
+## From 0.6.0 to 0.7.0
+
+The verdicts are those of models that wrote none of the changes.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `CleanStopTest`, an emptied confirmer | The group needs `force-verify`, where it recovered with all voters | **Less available, and safer.** The old expectation was the [loss](bugs/stop-record-beside-emptied-confirmer.md). |
+| `Oracle.addImpliedUnbans` | Only the removal of a banned node is an unban | Follows the changed promise. A history with leaders of 0.6.0 can violate it. |
+| `SearchClient`, `PathChecker` | Accept `FAILED_PRECONDITION` from the search of a blocked key | **Was looser than necessary, tightened:** it accepted a block that had ended. After a write with a skipped edge, it still does. |
+| `ExpiryTest`, all clocks far ahead | The edges must stay, and go once a lifetime has really passed | Stricter |
+| `SimulatedDiskTest`, `DamageTest` | A handle whose name is gone throws, unless a test has deleted the file | Stricter, apart from [one case](simulation-gaps.md#open) |
+| `RemovalWorkload` | A range from version 0 ends at 1, because the rest is refused | The same draws and the same edges |
+| `MigrationTest`, `VersionTimeTest`, `FinalizationTest` | The stamp's copy is removed too; a helper moved; version 7 | As strict, or stricter |
+| `BulkLoadTest.abortsPauseThatSlowServerOutlasts` | The servers become slow at the first pause, because that now allows for the measured rounds | The same assertions |
+| `UploadTest`, concurrent batches | The timeout follows the fastest of five batches instead of one | The same assertions. One sample ranged from 55 to 113 ms, and with a slow one nothing timed out. It passes on six seeds. |
+| `AccessControlTest` | Forbids `result=OK` only in audit lines, because the line of a slow request has it too | As strict |
+| `HistoryDaysWorkload`, `GraphCallsTest` | Every write is checked at 99% of the duration; an export's lines have more fields | Stricter |
+| `BanCommandTest` | An absent node counts as 0 | **Lost a positive count beside a skip; restored** |
+| `BanRedeliveryIT`, a recreated topic | Expects the rewind | **Lost the case that begins at offset 0; restored.** It now follows a rewind as the task does. |
+| `ReleasedClusterIT` | Has 0.6.0, and finalizes before its kill | As strict. `RollingUpgradeIT` restarts an unfinalized cluster. |
+
+The two restorations have had no second reader. `FailoverTest.hedgesPastTwoUnresponsiveServersAndThenAvoidsThem` of `client` failed once at a load average above 100, and is unchanged.
 ## From 0.5.0 to 0.6.0
 
 | Test | Change |

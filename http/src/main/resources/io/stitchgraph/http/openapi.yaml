@@ -843,7 +843,7 @@ paths:
         content:
           application/json:
             schema: { $ref: "#/components/schemas/Standby" }
-            example: { clusterId: b2, version: 17 }
+            example: { clusterId: b2, version: 2 }
       responses:
         "200":
           description: The standbys.

@@ -214,6 +214,20 @@ class BanRedeliveryIT {
     }
 
     @Test
+    void appliesFirstRecordOfRecreatedTopic() throws Exception {
+        BanRecordWriter writer = createWriter(reporter);
+        writer.writeRecords(List.of(createRecord(0, "a", true)));
+        recreateTopic();
+
+        writer.writeRecords(List.of(createRecord(0, "b", true)));
+        if (!writer.takePartitionsToRewind().isEmpty()) {
+            writer.writeRecords(List.of(createRecord(0, "b", true)));
+        }
+
+        assertThat(selectBanned("a", "b")).containsExactly("a", "b");
+    }
+
+    @Test
     void keepsRetriedRecordsOutOfProgressOfRecreatedTopic() throws Exception {
         var isFailing = new AtomicBoolean(true);
         BanRecordWriter writer = createWriter((record, error) -> {

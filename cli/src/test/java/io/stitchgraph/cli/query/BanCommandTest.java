@@ -23,6 +23,9 @@ class BanCommandTest {
             assertThat(runCommand(cluster, 0, "unban", "card:3")).endsWith(", based on version " + banVersion + "\n");
             assertThat(runCommand(cluster, 1, "unban", "card:1", "card:2", "--based-on-version=0"))
                     .matches("unbanned 0 nodes \\(version \\d+\\), based on version 0\nskipped card:1\n");
+            assertThat(runCommand(cluster, 1, "ban", "card:2", "card:4", "--based-on-version=0"))
+                    .startsWith("banned 1 node ")
+                    .contains("skipped card:2");
             assertThat(runCommand(cluster, 1, "ban", "card:2", "--based-on-version=0", "--json"))
                     .endsWith(",\"skippedNodes\":[\"card:2\"],\"basedOnVersion\":0}\n");
             assertThat(runCommand(cluster, 0, "unban", "card:1", "--json")).contains(",\"skippedNodes\":[],");
