@@ -201,9 +201,11 @@ class BanOrderClusterTest {
         List<String> lines = (formatBan("r3") + rows).lines().toList();
 
         try (var _ = new RestoreTestBase.StandardInput(lines)) {
-            runSuccessfully(cluster, command);
+            var resumed = runCommand(cluster, command);
+            assertThat(resumed.exitCode()).isOne();
+            assertThat(resumed.error()).contains("skipped account:r1", "did not store 1 ban");
         }
-        assertThat(List.of("r1", "r2")).filteredOn(id -> isBanned(id)).containsExactly("r2");
+        assertThat(List.of("r1", "r2", "r3")).filteredOn(id -> isBanned(id)).containsExactly("r2", "r3");
 
         // The checkpoint is deleted, so this run is a new decision.
         try (var _ = new RestoreTestBase.StandardInput(lines)) {
