@@ -23,9 +23,9 @@ The verdicts are those of models that wrote none of the changes.
 | `BanCommandTest` | An absent node counts as 0 | **Lost a positive count beside a skip; restored** |
 | `BanRedeliveryIT`, a recreated topic | Expects the rewind | **Lost the case that begins at offset 0; restored.** It now follows a rewind as the task does. |
 | `ReleasedClusterIT` | Has 0.6.0, and finalizes before its kill | As strict. `RollingUpgradeIT` restarts an unfinalized cluster. |
-| `BanOrderClusterTest`, a resumed checkpoint | Expects exit code 1 and the report of the skipped ban, as the changelog says, and also that the new ban is stored | Not reviewed yet |
+| `BanOrderClusterTest`, a resumed checkpoint | Expects exit code 1 and the report of the skipped ban, as the changelog says, and also that the new ban is stored | Stricter |
 
-The two restorations have had no second reader. `FailoverTest.hedgesPastTwoUnresponsiveServersAndThenAvoidsThem` of `client` failed once at a load average above 100, and is unchanged.
+A second reader found that the first of the two restorations has a positive count only for bans, and that the second accepted any rewind. That now expects the exact one. `FailoverTest.hedgesPastTwoUnresponsiveServersAndThenAvoidsThem` of `client` failed once at a load average above 100, and is unchanged.
 ## From 0.5.0 to 0.6.0
 
 | Test | Change |

@@ -220,9 +220,8 @@ class BanRedeliveryIT {
         recreateTopic();
 
         writer.writeRecords(List.of(createRecord(0, "b", true)));
-        if (!writer.takePartitionsToRewind().isEmpty()) {
-            writer.writeRecords(List.of(createRecord(0, "b", true)));
-        }
+        assertThat(writer.takePartitionsToRewind()).containsExactly(new TopicPartition(topic, 0));
+        writer.writeRecords(List.of(createRecord(0, "b", true)));
 
         assertThat(selectBanned("a", "b")).containsExactly("a", "b");
     }
