@@ -49,7 +49,8 @@ final class OperationClient {
             int edgeCount = 0;
             List<JsonNode> receipts = new ArrayList<>();
             for (int batch = 0; batch < BATCHES_PER_PART; batch++) {
-                List<Edge> edges = generator.createLoadEdges(random, name);
+                List<Edge> edges = new ArrayList<>(generator.createLoadEdges(random, name));
+                edges.addAll(generator.getBanPaths().takeLoadEdges());
                 edges.forEach(edge -> keys.addAll(List.of(edge.source(), edge.target())));
                 edgeCount += edges.size();
                 Exchange upload = sendUntilVerdict(

@@ -160,10 +160,10 @@ final class RemovalClient {
                         .toList();
                 writeEdges(random, path);
                 writeEdges(random, List.of(new Edge(readKeys.getFirst(), generator.chooseKey(random), "link")));
-                yield Map.of("edges", List.of(path.get(random.nextInt(path.size()))));
+                yield Map.of("edges", addBanPathEdges(List.of(path.get(random.nextInt(path.size())))));
             }
             case EDGES -> {
-                List<Edge> edges = generator.listRecentEdges();
+                List<Edge> edges = addBanPathEdges(generator.listRecentEdges());
                 edges.forEach(edge -> readKeys.addAll(List.of(edge.source(), edge.target())));
                 yield edges.isEmpty() ? Map.of() : Map.of("edges", edges);
             }
@@ -200,6 +200,11 @@ final class RemovalClient {
                                 toVersion);
             }
         };
+    }
+
+    private List<Edge> addBanPathEdges(List<Edge> edges) {
+        return Stream.concat(edges.stream(), generator.getBanPaths().takeRemovableEdges().stream())
+                .toList();
     }
 
     private void writeEdges(RandomGenerator random, List<Edge> edges) throws InterruptedException {

@@ -1,6 +1,7 @@
 package io.stitchgraph.checker;
 
 import io.stitchgraph.checker.Request.Purpose;
+import io.stitchgraph.oracle.BanPathGenerator;
 import io.stitchgraph.oracle.Edge;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -36,6 +37,7 @@ final class RequestGenerator {
     private static final int LOAD_KEY_COUNT = 2000;
     private static final int LOAD_GROUP_COUNT = 100;
     private static final int CONTENDED_KEY_COUNT = 6;
+    private static final int BAN_PATH_DEGREE = 30;
     private static final List<String> KEY_PREFIXES = List.of("account:", "card:00", "device:é +&%", "address:\"住\\ ");
     private static final List<String> EDGE_TYPES = List.of("link", "paid_with", "used by");
 
@@ -45,12 +47,17 @@ final class RequestGenerator {
     private final AtomicLong bulkEdgeCount = new AtomicLong(1);
     private final ReadableVersions versions = new ReadableVersions();
     private final AtomicReferenceArray<@Nullable Edge> recentEdges = new AtomicReferenceArray<>(RECENT_EDGE_COUNT);
+    private final BanPathGenerator banPaths = new BanPathGenerator(BAN_PATH_DEGREE);
     private volatile long preloadVersion;
     private volatile long oldestVersion;
 
     /** Makes version, which a write returned, available to pinned reads. */
     void addVersion(long version) {
         versions.addVersion(version);
+    }
+
+    BanPathGenerator getBanPaths() {
+        return banPaths;
     }
 
     long getLatestVersion() {
@@ -127,9 +134,13 @@ final class RequestGenerator {
 
     /** Returns a ban without a version, or an unban that is based on the latest acknowledged one. */
     Request createBanWrite(RandomGenerator random, List<String> keys) {
+        return createBanWrite(keys, random.nextBoolean());
+    }
+
+    Request createBanWrite(List<String> keys, boolean isBanned) {
         return Request.createPost(
                 Request.BANS,
-                random.nextBoolean()
+                isBanned
                         ? Map.of("nodes", keys, "banned", true)
                         : Map.of("nodes", keys, "banned", false, "basedOnVersion", getLatestVersion()));
     }

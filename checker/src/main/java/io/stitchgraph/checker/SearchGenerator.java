@@ -1,6 +1,8 @@
 package io.stitchgraph.checker;
 
+import io.stitchgraph.oracle.BanPathGenerator;
 import io.stitchgraph.oracle.Edge;
+import io.stitchgraph.oracle.Search;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,14 +38,31 @@ final class SearchGenerator {
         }
         Map<String, Object> query = createLimits(random);
         query.put("maxDegree", random.nextInt(1, MAX_DEGREE));
-        if (random.nextInt(4) > 0) {
-            query.put("maxLagMillis", List.of(50, 2000, 60_000).get(random.nextInt(3)));
-        }
+        addMaxLag(random, query);
         List<Edge> edges = Stream.generate(() -> new Edge(keys.get(), keys.get(), chooseType(random)))
                 .limit(random.nextInt(1, 4))
                 .toList();
         return Request.createPost(
                 Request.EDGES, Map.of("edges", edges, "check", listKeys(random, keys, 16), "nearestBan", query));
+    }
+
+    /** Returns the next requests of the {@link BanPathGenerator}, to be sent one after the other. */
+    List<Request> createBanPathRequests(RandomGenerator random) {
+        return generator.getBanPaths().createSteps(random).stream()
+                .map(step -> switch (step) {
+                    case BanPathGenerator.WriteBans(List<String> keys, boolean isBanned) ->
+                        generator.createBanWrite(keys, isBanned);
+                    case BanPathGenerator.WriteEdges(List<Edge> edges, Search search) ->
+                        Request.createPost(
+                                Request.EDGES,
+                                search == null
+                                        ? Map.of("edges", edges)
+                                        : Map.of(
+                                                "edges", edges,
+                                                "check", search.startKeys(),
+                                                "nearestBan", createQuery(random, search)));
+                })
+                .toList();
     }
 
     Request createPathSearch(RandomGenerator random) {
@@ -68,6 +87,21 @@ final class SearchGenerator {
         return Stream.generate(() -> random.nextInt(8) == 0 ? generator.chooseKey(random) : groupKeys.get())
                 .limit(random.nextInt(1, maxCount + 1))
                 .toList();
+    }
+
+    private static Map<String, Object> createQuery(RandomGenerator random, Search search) {
+        Map<String, Object> query = new TreeMap<>(Map.of("maxHops", search.maxHops(), "maxDegree", search.maxDegree()));
+        if (!search.edgeTypes().isEmpty()) {
+            query.put("edgeTypes", search.edgeTypes());
+        }
+        addMaxLag(random, query);
+        return query;
+    }
+
+    private static void addMaxLag(RandomGenerator random, Map<String, Object> query) {
+        if (random.nextInt(4) > 0) {
+            query.put("maxLagMillis", List.of(50, 2000, 60_000).get(random.nextInt(3)));
+        }
     }
 
     private static Map<String, Object> createLimits(RandomGenerator random) {

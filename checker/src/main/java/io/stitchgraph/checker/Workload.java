@@ -41,6 +41,7 @@ final class Workload implements AutoCloseable {
     private static final int MAX_BURST_ATTEMPTS = 4;
     private static final int GIANT_GROWTH_NODE_COUNT = 40;
     private static final int MAX_SMALL_LISTING_SIZE = 1000;
+    private static final int BAN_PATH_TIMEOUT_MILLIS = 1000;
     private static final int RETRY_DELAY_MILLIS = 50;
 
     private final RecordingClient client;
@@ -93,6 +94,9 @@ final class Workload implements AutoCloseable {
                 random -> readListing(random, generator.createListing(random, false), false));
         startLoop(8000, random -> readListing(random, generator.createListing(random, true), true));
         startLoop(8000, random -> sendToAnyServer(random, generator.createExport(random, client.getShardCount())));
+        for (int index = 0; index < intensity.clientsPerServer(); index++) {
+            startLoop(intensity.thinkMillis(), this::sendBanPathRequests);
+        }
         startLoop(2000, random -> operations.runLoad(random, random.nextInt(6) == 0));
         startLoop(10_000, operations::runAudit);
         startLoop(10_000, removals::runNextOperation);
@@ -175,6 +179,12 @@ final class Workload implements AutoCloseable {
             sendRequest(
                     serverId,
                     addTimeout(random, repeatedRead != null ? repeatedRead : generator.createPointRead(random)));
+        }
+    }
+
+    private void sendBanPathRequests(RandomGenerator random) throws InterruptedException {
+        for (Request request : searches.createBanPathRequests(random)) {
+            sendToAnyServer(random, request.withParameter("timeoutMillis", BAN_PATH_TIMEOUT_MILLIS));
         }
     }
 

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class PathChecker {
     private record VersionedSearch(Search search, long version) {}
 
+    /** The edges of all shortest paths from startKey to a ban. The server's choice among them depends on nothing else. */
+    private record ShortestPaths(String startKey, Set<Edge> edges) {}
+
     private final StoredHistory history;
     private final ReferenceGraph referenceGraph;
     private final Findings findings;
     private final Map<VersionedSearch, PathAnswer> firstAnswers = new HashMap<>();
+    private final Map<ShortestPaths, List<Edge>> firstChoices = new HashMap<>();
 
     PathChecker(StoredHistory history, ReferenceGraph referenceGraph, Findings findings) {
         this.history = history;
@@ -101,7 +107,8 @@ public final class PathChecker {
         }
 
         void checkAnswer(String name, PathAnswer answer, Object evidence) {
-            int expectedHops = computeDistances(search.startKeys()).entrySet().stream()
+            Map<String, Integer> distances = computeDistances(search.startKeys());
+            int expectedHops = distances.entrySet().stream()
                     .filter(entry -> isGoal(entry.getKey()))
                     .mapToInt(Map.Entry::getValue)
                     .min()
@@ -113,7 +120,57 @@ public final class PathChecker {
                             : findDefect(answer);
             if (defect != null) {
                 findings.addViolation(Rule.EXACTNESS, "wrong path: " + defect, evidence);
+            } else if (expectedHops > 0
+                    && search.target() == null
+                    && search.startKeys().size() == 1) {
+                checkChoice(collectShortestPathEdges(distances, expectedHops), answer, evidence);
             }
+        }
+
+        /**
+         * Writes hardly ever repeat a search at one version, so this compares all searches that have the same shortest paths.
+         * The order of a write's own edges depends on its request.
+         */
+        private void checkChoice(Set<Edge> candidates, PathAnswer answer, Object evidence) {
+            if (candidates.size() == answer.hops().size()
+                    || !candidates.stream().allMatch(edge -> export.containsEdge(edge, edgeVersion))) {
+                return;
+            }
+            List<Edge> choice = answer.hops().stream().map(PathAnswer.Hop::edge).toList();
+            List<Edge> firstChoice = firstChoices.putIfAbsent(
+                    new ShortestPaths(search.startKeys().getFirst(), candidates), choice);
+            findings.addCount("repeated choices among shortest paths", firstChoice == null ? 0 : 1);
+            if (firstChoice != null && !firstChoice.equals(choice)) {
+                findings.addViolation(
+                        Rule.EXACTNESS, "a search with the same shortest paths has found " + firstChoice, evidence);
+            }
+        }
+
+        private Set<Edge> collectShortestPathEdges(Map<String, Integer> distances, int hopCount) {
+            Set<Edge> edges = new HashSet<>();
+            Set<String> level = distances.entrySet().stream()
+                    .filter(entry -> entry.getValue() == hopCount && isGoal(entry.getKey()))
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet());
+            for (int distance = hopCount - 1; distance >= 0; distance--) {
+                Set<String> previousLevel = new HashSet<>();
+                for (String key : level) {
+                    for (Edge edge :
+                            streamEdges(key).filter(this::hasAllowedType).toList()) {
+                        String neighbor = getNeighbor(edge, key);
+                        if (distances.getOrDefault(neighbor, -1) == distance && (distance == 0 || !isHub(neighbor))) {
+                            edges.add(edge);
+                            previousLevel.add(neighbor);
+                        }
+                    }
+                }
+                level = previousLevel;
+            }
+            return edges;
+        }
+
+        private static String getNeighbor(Edge edge, String key) {
+            return edge.source().equals(key) ? edge.target() : edge.source();
         }
 
         /** Returns the hops to each node that a valid path from roots reaches. */
@@ -128,7 +185,7 @@ public final class PathChecker {
                 int distance = requireNonNull(distances.get(key));
                 if (distance < search.maxHops() && (distance == 0 || !isHub(key))) {
                     streamEdges(key).filter(this::hasAllowedType).forEach(edge -> {
-                        String neighbor = edge.source().equals(key) ? edge.target() : edge.source();
+                        String neighbor = getNeighbor(edge, key);
                         if (distances.putIfAbsent(neighbor, distance + 1) == null) {
                             queue.addLast(neighbor);
                         }

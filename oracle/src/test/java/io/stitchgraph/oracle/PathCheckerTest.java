@@ -67,6 +67,18 @@ final class PathCheckerTest {
     }
 
     @Test
+    void reportsAnotherChoiceAmongSameShortestPaths() {
+        Search search = createSearch(3).withStartKey("fork");
+
+        checker.checkNearestBan(search, List.of(), 1, 5, createPath("fork", "left", "other"), "");
+        checker.checkPath(search, 6, createPath("fork", "left", "other"), "");
+        assertThat(violations).isEmpty();
+        checker.checkNearestBan(search, List.of(), 2, 7, createPath("fork", "right", "other"), "");
+
+        assertThat(violations).singleElement().asString().startsWith("a search with the same shortest paths");
+    }
+
+    @Test
     void reportsEarlyLimitAndLaterEdgeVersion() {
         checker.checkLimitExceeded(new Search(List.of("hub"), "a", 1, 3, List.of(), 3), 5, "");
         checker.checkNearestBan(createSearch(3), List.of(), 5, 4, createPath(), "");
@@ -80,10 +92,13 @@ final class PathCheckerTest {
         for (PathAnswer path : List.of(
                 createPath("start", "hub", "banned"),
                 createPath("hub", "leaf"),
+                createPath("fork", "left", "other"),
+                createPath("fork", "right", "other"),
                 createPath("start", "a", "b", "banned"))) {
             path.hops().forEach(hop -> graph.addEdge(0, hop.edge(), 1));
         }
         graph.addBanChange(0, "banned", true, 5);
+        graph.addBanChange(0, "other", true, 5);
         return new Oracle(new StoredHistory(graph), findings).getPathChecker();
     }
 

@@ -196,7 +196,7 @@ final class OperationWorkload {
         Supplier<String> drawKey = () -> drawChance(random, sharedKeyProbability)
                 ? workload.drawNearbyKey(random, keyRange)
                 : name + ":" + random.nextInt(ownKeyCount);
-        List<TextEdge> edges = new ArrayList<>();
+        List<TextEdge> edges = new ArrayList<>(workload.takeLoadEdges());
         while (edges.size() < edgeCount) {
             List<TextEdge> sentEdges = workload.getSentEdges();
             edges.add(

@@ -154,6 +154,10 @@ final class RemovalWorkload {
     }
 
     private Selection drawSelection() {
+        List<TextEdge> pathEdges = removers.size() % 2 == 1 ? workload.takeRemovableEdges() : List.of();
+        if (!pathEdges.isEmpty()) {
+            return Selection.selectEdges(pathEdges);
+        }
         if (hasShortPeriods && drawChance(random, 0.4)) {
             return Selection.selectLastSeenBefore(cluster.getScheduler().getNanoTime()
                     - Draws.drawMillis(random, 1, 5_000).toNanos());

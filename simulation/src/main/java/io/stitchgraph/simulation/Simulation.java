@@ -32,6 +32,7 @@ final class Simulation {
 
     private static final double OPERATIONS_PROBABILITY = 0.5;
     private static final double REMOVALS_PROBABILITY = 0.6;
+    private static final double BAN_PATHS_PROBABILITY = 0.5;
     private static final double FEED_PROBABILITY = 0.5;
     private static final double RETENTION_PROBABILITY = 0.4;
     private static final double TARGETED_FAULTS_PROBABILITY = 0.5;
@@ -174,6 +175,10 @@ final class Simulation {
             faults.convertRunsAtRestarts(targetRandom.split());
         } else if (hasExtensions && Draws.drawChance(removalRandom, REMOVALS_PROBABILITY)) {
             removals.startRemovals();
+        }
+        var pathRandom = new SplittableRandom(config.settings().hashSeed()).split();
+        if (hasExtensions && Draws.drawChance(pathRandom, BAN_PATHS_PROBABILITY)) {
+            workload.startBanPaths(pathRandom, Draws.drawLogUniform(pathRandom, 20, 120));
         }
         FeedConsumer feed = hasExtensions && Draws.drawChance(feedRandom, FEED_PROBABILITY)
                 ? new FeedConsumer(cluster, client, feedRandom, 0)

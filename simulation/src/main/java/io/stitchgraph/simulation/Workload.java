@@ -45,6 +45,7 @@ final class Workload {
     private final ClientRouter router;
     private final boolean isRouting;
     private final List<ListingKind> listingKinds = new ArrayList<>(List.of(ListingKind.values()));
+    private @Nullable BanPathWorkload banPaths;
     private int keyCount = RECENT_KEY_COUNT;
     private int bulkKeyCount;
     private boolean isStopped;
@@ -101,8 +102,27 @@ final class Workload {
         cluster.getScheduler().schedule(Draws.drawMillis(random, 500, 5_000).toNanos(), this::startBulkWrites);
     }
 
+    /** Adds a {@link BanPathWorkload}. pathRandom is separate, so that the other draws of a seed stay the same. */
+    void startBanPaths(SplittableRandom pathRandom, int sequencesPerSecond) {
+        if (hasReverseEntries()) {
+            banPaths = new BanPathWorkload(cluster, client, pathRandom);
+            banPaths.startCalls(sequencesPerSecond);
+        }
+    }
+
+    List<TextEdge> takeLoadEdges() {
+        return banPaths == null ? List.of() : banPaths.takeLoadEdges();
+    }
+
+    List<TextEdge> takeRemovableEdges() {
+        return banPaths == null ? List.of() : banPaths.takeRemovableEdges();
+    }
+
     void stopCalls() {
         isStopped = true;
+        if (banPaths != null) {
+            banPaths.stopCalls();
+        }
     }
 
     /** Returns a key that was written or banned before, or that will be among the next keyRange new ones. */
