@@ -184,7 +184,7 @@ final class Writes {
             if (search != null && searchErrorCode == null) {
                 searchAnswer = answer.getSearchAnswer(edges);
                 searchAnswer.checkConsistency(search, component.bannedCount());
-                searchSample.offerAnswer(searchAnswer);
+                searchSample.offerAnswer(searchAnswer, component);
             }
             return true;
         }

@@ -7,11 +7,12 @@ import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.VersionedEdge;
 import io.stitchgraph.workload.check.WrongAnswerException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Repeats a search as a plain breadth-first search over pinned listings of neighbors and pinned reads of bans. It shares
@@ -19,6 +20,7 @@ import java.util.stream.Collectors;
  */
 final class ReferenceSearch {
     private static final int PAGE_SIZE = 1000;
+    private static final int MAX_PARALLEL_READS = 8;
     private static final int NOT_FOUND = -1;
 
     private final StitchgraphClient client;
@@ -63,16 +65,13 @@ final class ReferenceSearch {
             if (containsBan(frontier)) {
                 return hops;
             }
-            List<String> nextFrontier = new ArrayList<>();
-            for (String node : hops < limits.maxHops() ? frontier : List.<String>of()) {
-                for (Edge edge : readTraversableEdges(node)) {
-                    String neighbor = edge.source().equals(node) ? edge.target() : edge.source();
-                    if (visited.add(neighbor)) {
-                        nextFrontier.add(neighbor);
-                    }
-                }
-            }
-            frontier = nextFrontier;
+            frontier = frontier.stream()
+                    .limit(hops < limits.maxHops() ? frontier.size() : 0)
+                    .gather(Gatherers.mapConcurrent(MAX_PARALLEL_READS, this::readTraversableEdges))
+                    .flatMap(Set::stream)
+                    .flatMap(edge -> Stream.of(edge.source(), edge.target()))
+                    .filter(visited::add)
+                    .toList();
         }
         return NOT_FOUND;
     }
@@ -83,7 +82,7 @@ final class ReferenceSearch {
         Set<Edge> edges = answer.ownEdges().stream()
                 .filter(edge -> edge.source().equals(node) || edge.target().equals(node))
                 .collect(Collectors.toCollection(HashSet::new));
-        Page<VersionedEdge> page = client.readNeighborPage(node, PAGE_SIZE, ReadMode.pinned(answer.edgeVersion()));
+        Page<VersionedEdge> page = client.readNeighborPage(node, Math.clamp(maxDegree + 1L, 1, PAGE_SIZE), ReadMode.pinned(answer.edgeVersion()));
         while (true) {
             page.items().forEach(edge -> edges.add(new Edge(edge.source(), edge.target(), edge.type())));
             if (edges.size() > maxDegree) {

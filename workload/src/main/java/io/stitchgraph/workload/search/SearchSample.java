@@ -1,6 +1,9 @@
 package io.stitchgraph.workload.search;
 
+import io.stitchgraph.client.Component;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.workload.check.WrongAnswerException;
 import java.time.Duration;
 import java.util.List;
@@ -18,9 +21,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Uniform samples of the searches that found a ban and of those that did not, for a {@link ReferenceSearch}. Thread-safe. */
+/**
+ * Uniform samples of the searches for a {@link ReferenceSearch}: with and without a path, each in large and in small components.
+ * Thread-safe.
+ */
 public final class SearchSample {
     private static final int RESERVOIR_SIZE = 1000;
+    private static final int MIN_LARGE_SIZE = 1 << 16;
     private static final int THREAD_COUNT = 32;
     private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(10);
 
@@ -39,25 +46,41 @@ public final class SearchSample {
         }
     }
 
-    private final Reservoir positives = new Reservoir();
-    private final Reservoir negatives = new Reservoir();
+    private final Reservoir largeNegatives = new Reservoir();
+    private final Reservoir largePositives = new Reservoir();
+    private final Reservoir smallNegatives = new Reservoir();
+    private final Reservoir smallPositives = new Reservoir();
 
-    public void offerAnswer(SearchAnswer answer) {
-        (answer.isFound() ? positives : negatives).offerAnswer(answer);
+    /** component is that of the start. If it has no ban, {@link SearchAnswer#checkConsistency} has proved the answer. */
+    public void offerAnswer(SearchAnswer answer, Component component) {
+        if (component.bannedCount() == 0) {
+            return;
+        }
+        if (component.size() >= MIN_LARGE_SIZE) {
+            (answer.isFound() ? largePositives : largeNegatives).offerAnswer(answer);
+        } else {
+            (answer.isFound() ? smallPositives : smallNegatives).offerAnswer(answer);
+        }
     }
 
-    /** Verifies as many answers of both kinds as VERIFICATION_TIMEOUT allows, and returns their count. */
+    /** Verifies as many answers of each kind as VERIFICATION_TIMEOUT allows, and returns their count. */
     public long verifyAnswers(StitchgraphClient client, SearchLimits limits, Consumer<String> wrongAnswerListener)
             throws InterruptedException, ExecutionException {
         List<Callable<Boolean>> tasks = IntStream.range(0, RESERVOIR_SIZE)
                 .boxed()
-                .flatMap(index -> Stream.of(positives.answers.get(index), negatives.answers.get(index)))
+                .flatMap(index -> Stream.of(largeNegatives, largePositives, smallNegatives, smallPositives)
+.map(reservoir -> reservoir.answers.get(index)))
                 .filter(Objects::nonNull)
                 .<Callable<Boolean>>map(answer -> () -> {
                     try {
                         new ReferenceSearch(client, limits, answer).verifyAnswer();
                     } catch (WrongAnswerException e) {
                         wrongAnswerListener.accept(String.valueOf(e.getMessage()));
+                    } catch (StitchgraphException e) {
+                        if (e.getCode() != ErrorCode.VERSION_EXPIRED) {
+                            throw e;
+                        }
+                        return false; // A retention has deleted the answer's version.
                     }
                     return true;
                 })
