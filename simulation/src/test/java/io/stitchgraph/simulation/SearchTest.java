@@ -279,6 +279,26 @@ final class SearchTest {
     }
 
     @Test
+    void searchesStaleBesideRemovals() {
+        writePath("link", "account", "device", "banned");
+        writeStar("account", "leaf", 5);
+        banNode("banned");
+        script.runFor(Duration.ofSeconds(2));
+
+        List<Call<CheckResult>> calls = new ArrayList<>();
+        for (int index = 0; index < 5; index++) {
+            Remover remover = startRemoval(
+                    "removal" + index, Remover.Selection.selectNodes(List.of("leaf" + index), /* blocks= */ false));
+            for (int count = 0; !remover.isEnded() || count < 50; count++) {
+                calls.add(sendCheck(List.of(new TextEdge("account", "card", "link")), "card", 30, STALE, 1000));
+                script.runFor(Duration.ofMillis(5));
+            }
+        }
+
+        assertThat(calls).allMatch(call -> getAnswer(call).edgeStamp().lagMillis() > 0);
+    }
+
+    @Test
     void readsHubAgainAfterRemoval() {
         writePath("link", "start", "hub", "banned");
         writePath("link", "hub", "leaf");
@@ -354,15 +374,14 @@ final class SearchTest {
         assertThat(script.getCounter("ban_filter_loads")).isEqualTo(1);
     }
 
-    /** The root does not know the bans of the version that activates a removal's stage. */
     @Test
-    void findsBanAfterVersionWithoutBanHashes() {
+    void findsBanAfterRemovalAndLoadsNothing() {
         writePath("link", "x", "y");
         prepareBanFilter();
         waitForRemoval(Remover.Selection.selectNodes(List.of("x"), /* blocks= */ false));
         banNode("leaf7");
 
-        assertFilterRecovers();
+        assertFilterIsCurrent(1);
     }
 
     @Test
@@ -374,7 +393,7 @@ final class SearchTest {
         script.cluster.getNetwork().healPartitions();
         script.runFor(Duration.ofSeconds(3));
 
-        assertFilterRecovers();
+        assertFilterIsCurrent(2);
     }
 
     @Test
@@ -428,12 +447,16 @@ final class SearchTest {
     }
 
     private Remover startRemoval(Remover.Selection selection) {
+        return startRemoval("removal", selection);
+    }
+
+    private Remover startRemoval(String requestId, Remover.Selection selection) {
         var caller = new OperationCaller(script.cluster, script.client, new SplittableRandom(1));
         return new Remover(
                 script.cluster,
                 script.client,
                 caller,
-                "removal",
+                requestId,
                 selection,
                 /* removesIsolatedNodes= */ false,
                 /* isDryRun= */ false);
@@ -443,10 +466,10 @@ final class SearchTest {
         script.cluster.waitUntil("the removal has ended", Duration.ofSeconds(60), startRemoval(selection)::isEnded);
     }
 
-    private void assertFilterRecovers() {
+    private void assertFilterIsCurrent(int expectedLoadCount) {
         assertThat(checkStar().path().edges()).hasSize(2);
         script.runFor(Duration.ofSeconds(1));
-        assertThat(script.getCounter("ban_filter_loads")).isEqualTo(2);
+        assertThat(script.getCounter("ban_filter_loads")).isEqualTo(expectedLoadCount);
         long lookupCount = script.getCounter("search_ban_lookups");
         assertThat(checkStar().path().edges()).hasSize(2);
         assertThat(script.getCounter("search_ban_lookups")).isEqualTo(lookupCount + 1);

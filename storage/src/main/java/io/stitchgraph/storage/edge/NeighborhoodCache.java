@@ -1,8 +1,10 @@
 package io.stitchgraph.storage.edge;
 
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.CacheBudget;
 import io.stitchgraph.platform.EventLoop;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +66,25 @@ final class NeighborhoodCache implements CacheBudget.Entry {
         }
     }
 
-    /** A removal and a load require this, because they change nodes without {@link #markEdges}. */
+    /** Takes each new removal. Only a list shows which nodes it changes. */
+    void markRemoval(Removal removal) {
+        for (RemovalRule rule : removal.rules()) {
+            if (table != null && rule instanceof RemovalRule.Edges(List<Edge> edges)) {
+                for (Edge edge : edges) {
+                    table.markRemovedEdge(hashSource(edge.source()), removal.version());
+                    table.markRemovedEdge(hashSource(edge.target()), removal.version());
+                }
+            } else if (table != null && rule instanceof RemovalRule.Nodes(List<byte[]> keys)) {
+                for (byte[] key : keys) {
+                    table.markRemovedNode(hashSource(key), removal.version());
+                }
+            } else {
+                dropTable();
+            }
+        }
+    }
+
+    /** A load requires this, because it changes nodes without {@link #markEdges}. */
     void dropTable() {
         context.cacheBudget.releaseEntry(this);
         evictEntry();
@@ -83,6 +103,10 @@ final class NeighborhoodCache implements CacheBudget.Entry {
             idleTimer.cancel();
             idleTimer = null;
         }
+    }
+
+    private int hashSource(byte[] key) {
+        return EdgeView.getSourceHash(context.partitioner.hashKey(key));
     }
 
     private void dropTableIfIdle() {

@@ -31,6 +31,7 @@ final class NeighborhoodQuery {
 
     // The request in progress.
     private final ByteWriter page = new ByteWriter(256);
+    private final ByteWriter neighbors = new ByteWriter(64);
     private byte[] key = EdgeView.EMPTY;
     private int sourceHash;
     private long maxDegree;
@@ -113,16 +114,16 @@ final class NeighborhoodQuery {
         remainingCost = maxCost;
         while (!readCachedNodes(cache, source.partitioner())) {
             EdgeView start = requireNonNull(position);
-            if (!readNode(openSeeker.apply(version), start)) {
+            if (!readNode(openSeeker.apply(version), start, source.partitioner())) {
                 return false;
             }
             if (cache != null && version >= source.history().removals().getLastVersion()) {
                 if (degree > maxDegree) {
                     page.truncate(0);
-                    cache.addRecord(key, sourceHash, version, degree, page);
+                    cache.addRecord(key, sourceHash, version, degree, neighbors, page);
                 } else if (isWholeSmallNode()
                         && !openSeeker.apply(Long.MAX_VALUE).hasEntryAfter(sourceHash, version)) {
-                    cache.addRecord(key, sourceHash, version, degree, page);
+                    cache.addRecord(key, sourceHash, version, degree, neighbors, page);
                 }
             }
             Neighborhood result = degree > maxDegree
@@ -143,6 +144,7 @@ final class NeighborhoodQuery {
         pageBytes = requests.readVarint32();
         degree = 0;
         page.truncate(0);
+        neighbors.truncate(0);
         nextPagePosition = EdgeView.EMPTY;
         byte[] start = requests.readBytes();
         isFirstPage = start.length == 0;
@@ -157,7 +159,7 @@ final class NeighborhoodQuery {
     }
 
     /** Returns false if the step has ended first. */
-    private boolean readNode(SourceSeeker seeker, EdgeView start) {
+    private boolean readNode(SourceSeeker seeker, EdgeView start, Partitioner partitioner) {
         NodeCursor entries = seeker.openNode(start, List.of(key));
         while (degree <= maxDegree) {
             EdgeView entry = entries.readNextEntry();
@@ -182,6 +184,9 @@ final class NeighborhoodQuery {
                 }
             }
             degree++;
+            NeighborhoodTable.writeNeighbor(
+                    EdgeView.getSourceHash(partitioner.hashKey(entry.array, entry.targetOffset, entry.targetLength)),
+                    neighbors);
         }
         return true;
     }

@@ -14,18 +14,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a {@link NeighborhoodCache}: a ring of records {@code length:int key:bytes version:varint degree:varint
- * entries}, and their index by source hash. Thread-safe, and only {@link #addRecord} can block.
+ * neighbors:bytes entries}, and their index by source hash. Thread-safe, and only {@link #addRecord} can block.
  *
  * <p>A record has all edges of its node at its version, and the store had no later entry of the node when it was read.
  * Each entry that the store adds raises the last version of its slot. So a record is exact for the versions from its own on,
  * for as long as its slot has no later version.
  *
- * <p>The record of a hub has no entries, and only a lower bound of its degree. A degree only grows until the next removal, which
- * drops the table. So the degree of any record is a lower bound for all later versions, whatever its slot has.
+ * <p>The record of a hub has no entries, and only a lower bound of its degree. The degree of any record is a lower bound for all
+ * later versions, whatever its slot has, until a removal takes one of the edges that it has counted. A listed edge has the
+ * record's node as an end, and a listed node is that node or a neighbor. So a record has a 16-bit fingerprint of each counted
+ * neighbor, a removal marks the fingerprints that it lists, and a record with a later mark is void.
  */
 final class NeighborhoodTable {
     static final int MAX_ENTRY_BYTES = 2048;
 
+    /** A record with a higher degree is void after any removal. */
+    private static final int MAX_NEIGHBOR_COUNT = 256;
+
+    private static final int FINGERPRINT_COUNT = 1 << Short.SIZE;
     private static final int RING_BYTES_PER_SLOT = 32;
     // The columns of a slot. A position counts all bytes that have been written to the ring.
     private static final int RECORD_POSITION = 0;
@@ -36,6 +42,10 @@ final class NeighborhoodTable {
     private final MemorySegment ring;
     private final MemorySegment slots;
     private final int slotMask;
+    /** The last version that has marked each fingerprint: of a removed node, or complemented, of a node that may have lost an edge. */
+    private final MemorySegment removalVersions;
+
+    private volatile long lastRemovalVersion;
     /** Starts one lap ahead, so that an unused slot names an overwritten record. */
     private volatile long writePosition;
 
@@ -44,18 +54,26 @@ final class NeighborhoodTable {
     /** ringBytes is a power of two, and larger than a record. */
     NeighborhoodTable(Memory memory, long ringBytes) {
         ring = memory.allocateUnshared(ringBytes);
-        slots = memory.allocateUnshared(computeByteCount(ringBytes) - ringBytes);
+        slots = memory.allocateUnshared(computeSlotBytes(ringBytes));
+        removalVersions = memory.allocateUnshared(computeRemovalBytes(ringBytes));
         slotMask = (int) (ringBytes / RING_BYTES_PER_SLOT - 1);
         writePosition = 2 * ringBytes;
     }
 
     static long computeByteCount(long ringBytes) {
-        return ringBytes + ringBytes / RING_BYTES_PER_SLOT * COLUMN_COUNT * Long.BYTES;
+        return ringBytes + computeSlotBytes(ringBytes) + computeRemovalBytes(ringBytes);
+    }
+
+    /** Appends the node with sourceHash to the neighbors of a future record. */
+    static void writeNeighbor(int sourceHash, ByteWriter neighbors) {
+        if (neighbors.getLength() < MAX_NEIGHBOR_COUNT * Short.BYTES) {
+            neighbors.writeByte(sourceHash).writeByte(sourceHash >> Byte.SIZE);
+        }
     }
 
     /**
-     * Returns the first page of {@link Neighborhood#writeRequest}, or null. Every entry up to version must have been
-     * passed to {@link #markEntry} before this call, or added to the store before this table was created.
+     * Returns the first page of {@link Neighborhood#writeRequest}, or null. Every entry and removal up to version must have been
+     * marked before this call, or added to the store before this table was created.
      */
     @Nullable
     Neighborhood findNeighborhood(byte[] key, int sourceHash, long version, long maxDegree, int pageBytes) {
@@ -71,7 +89,10 @@ final class NeighborhoodTable {
         int keyOffset = record.skipBytes(keyLength);
         long recordVersion = record.readVarint();
         long degree = record.readVarint();
-        if (recordVersion > version || !Arrays.equals(bytes, keyOffset, keyOffset + keyLength, key, 0, key.length)) {
+        ByteReader neighbors = record.readSlice();
+        if (recordVersion > version
+                || !Arrays.equals(bytes, keyOffset, keyOffset + keyLength, key, 0, key.length)
+                || (recordVersion < lastRemovalVersion && mayLackEdge(sourceHash, recordVersion, degree, neighbors))) {
             return null;
         }
         if (degree > maxDegree) {
@@ -88,10 +109,25 @@ final class NeighborhoodTable {
         slots.setAtIndex(JAVA_LONG, index, Math.max(version, slots.getAtIndex(JAVA_LONG, index)));
     }
 
-    /** entries has at most {@link #MAX_ENTRY_BYTES}, and is empty for a hub. */
-    void addRecord(byte[] key, int sourceHash, long version, long degree, ByteWriter entries) {
-        var record = new ByteWriter(key.length + entries.getLength() + 2 * Long.BYTES);
+    /** Called only by the store's event loop, in version order, for each end of an edge that the removal at version lists. */
+    void markRemovedEdge(int sourceHash, long version) {
+        markFingerprint(~sourceHash, version);
+    }
+
+    /** Like {@link #markRemovedEdge}, for each listed node of any shard. */
+    void markRemovedNode(int sourceHash, long version) {
+        markFingerprint(sourceHash, version);
+        markRemovedEdge(sourceHash, version);
+    }
+
+    /**
+     * version must not precede a removal that the store had before this table. neighbors is from {@link #writeNeighbor}.
+     * entries has at most {@link #MAX_ENTRY_BYTES}, and is empty for a hub.
+     */
+    void addRecord(byte[] key, int sourceHash, long version, long degree, ByteWriter neighbors, ByteWriter entries) {
+        var record = new ByteWriter(key.length + neighbors.getLength() + entries.getLength() + 3 * Long.BYTES);
         record.writeBytes(key).writeVarint(version).writeVarint(degree);
+        record.writeBytes(neighbors.getArray(), 0, neighbors.getLength());
         record.writeRaw(entries.getArray(), 0, entries.getLength());
         long stamp = lock.writeLock();
         try {
@@ -119,6 +155,36 @@ final class NeighborhoodTable {
         boolean wasRead = hasRecentRead;
         hasRecentRead = false;
         return wasRead;
+    }
+
+    private static long computeSlotBytes(long ringBytes) {
+        return ringBytes / RING_BYTES_PER_SLOT * COLUMN_COUNT * Long.BYTES;
+    }
+
+    private static long computeRemovalBytes(long ringBytes) {
+        return Math.min(ringBytes / RING_BYTES_PER_SLOT, FINGERPRINT_COUNT) * Long.BYTES;
+    }
+
+    private void markFingerprint(int fingerprint, long version) {
+        removalVersions.setAtIndex(JAVA_LONG, getRemovalIndex(fingerprint), version);
+        lastRemovalVersion = version;
+    }
+
+    /** Returns false only if no removal after recordVersion has taken an edge that the record has counted. */
+    private boolean mayLackEdge(int sourceHash, long recordVersion, long degree, ByteReader neighbors) {
+        boolean isMarked = degree > MAX_NEIGHBOR_COUNT || getRemovalVersion(~sourceHash) > recordVersion;
+        while (!isMarked && neighbors.hasRemaining()) {
+            isMarked = getRemovalVersion(neighbors.readByte() | neighbors.readByte() << Byte.SIZE) > recordVersion;
+        }
+        return isMarked;
+    }
+
+    private long getRemovalVersion(int fingerprint) {
+        return removalVersions.getAtIndex(JAVA_LONG, getRemovalIndex(fingerprint));
+    }
+
+    private int getRemovalIndex(int fingerprint) {
+        return fingerprint & slotMask & (FINGERPRINT_COUNT - 1);
     }
 
     /** Returns null if the slot has no record, or if a record is being added. */

@@ -119,7 +119,9 @@ final class StoreContent {
     }
 
     void addRemoval(Removal removal) {
-        neighborhoodCache.dropTable();
+        if (removal.version() > history.removals().getLastVersion()) {
+            neighborhoodCache.markRemoval(removal);
+        }
         history = new EdgeHistory(
                 history.marks().withRemoval(removal.version()),
                 history.removals().withRemovals(List.of(removal)),

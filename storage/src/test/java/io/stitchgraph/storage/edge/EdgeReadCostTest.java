@@ -220,6 +220,37 @@ class EdgeReadCostTest {
         assertThat(readNode("node", 5).edges()).hasSize(4);
     }
 
+    static Stream<RemovalRule> listRulesOfOneLeaf() {
+        return Stream.of(
+                new RemovalRule.Nodes(List.of("leaf:0".getBytes(UTF_8))),
+                new RemovalRule.Edges(Stream.of("hub", "small")
+                        .map(key -> createStar(key, 0, 1).getFirst().toEdge())
+                        .toList()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRulesOfOneLeaf")
+    void keepsCachedNodesThatRemovalDoesNotTouch(RemovalRule rule) {
+        fixture.addBatch(createBatch(1, createStar("hub", 0, MAX_DEGREE + 1)));
+        fixture.addBatch(createBatch(1, createStar("small", 0, 3)));
+        fixture.addBatch(createBatch(1, createStar("other-hub", 1, MAX_DEGREE + 1)));
+        fixture.addBatch(createBatch(1, createStar("other", 1, 3)));
+        fixture.writeCheckpoint("checkpoint");
+        List.of("hub", "small", "other-hub", "other").forEach(key -> readNode(key, 1));
+
+        fixture.store.addRemoval(new Removal(2, List.of(rule)));
+
+        assertThat(countReads(() -> {
+                    assertIsAboveCap("other-hub", 2);
+                    assertThat(readNode("other", 2).edges()).hasSize(3);
+                }))
+                .isZero();
+        assertThat(readNode("hub", 2).edges()).hasSize(MAX_DEGREE);
+        assertThat(readNode("small", 2).edges()).hasSize(2);
+        assertIsAboveCap("hub", 1);
+        assertThat(readNode("small", 1).edges()).hasSize(3);
+    }
+
     /** The nodes take several times the cache's first size. */
     @Test
     void readsRightEdgesWhileCacheWrapsAndGrows() {

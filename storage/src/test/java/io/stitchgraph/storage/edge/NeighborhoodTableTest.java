@@ -22,7 +22,12 @@ class NeighborhoodTableTest {
             for (int index = 0; !isStopped.get(); index = (index + 1) % KEY_COUNT) {
                 byte[] entries = createEntries(index);
                 table.addRecord(
-                        new byte[] {(byte) index}, index, 1, 1, new ByteWriter().writeRaw(entries, 0, entries.length));
+                        new byte[] {(byte) index},
+                        index,
+                        1,
+                        1,
+                        new ByteWriter(),
+                        new ByteWriter().writeRaw(entries, 0, entries.length));
             }
         });
         try {

@@ -82,7 +82,8 @@ final class ReferenceSearch {
         Set<Edge> edges = answer.ownEdges().stream()
                 .filter(edge -> edge.source().equals(node) || edge.target().equals(node))
                 .collect(Collectors.toCollection(HashSet::new));
-        Page<VersionedEdge> page = client.readNeighborPage(node, Math.clamp(maxDegree + 1L, 1, PAGE_SIZE), ReadMode.pinned(answer.edgeVersion()));
+        Page<VersionedEdge> page = client.readNeighborPage(
+                node, Math.clamp(maxDegree + 1L, 1, PAGE_SIZE), ReadMode.pinned(answer.edgeVersion()));
         while (true) {
             page.items().forEach(edge -> edges.add(new Edge(edge.source(), edge.target(), edge.type())));
             if (edges.size() > maxDegree) {

@@ -69,7 +69,7 @@ public final class SearchSample {
         List<Callable<Boolean>> tasks = IntStream.range(0, RESERVOIR_SIZE)
                 .boxed()
                 .flatMap(index -> Stream.of(largeNegatives, largePositives, smallNegatives, smallPositives)
-.map(reservoir -> reservoir.answers.get(index)))
+                        .map(reservoir -> reservoir.answers.get(index)))
                 .filter(Objects::nonNull)
                 .<Callable<Boolean>>map(answer -> () -> {
                     try {

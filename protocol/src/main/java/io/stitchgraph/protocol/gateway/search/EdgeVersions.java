@@ -9,6 +9,7 @@ import io.stitchgraph.protocol.gateway.lookup.ReadVersions.Confirmation;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.message.StreamMessage;
 import java.util.ArrayDeque;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ final class EdgeVersions {
     /** The newest removal in any update, which may follow the version of a search. */
     private long lastRemovalVersion;
 
+    /** lastRemovalVersion, with the date of the last confirmation up to it. */
+    private @Nullable Confirmation removalConfirmation;
+
     private long requestNanos;
 
     EdgeVersions(Services gateway) {
@@ -49,9 +53,16 @@ final class EdgeVersions {
 
     void handleVersionUpdate(StreamMessage.VersionUpdate update) {
         shippedVersion = update.shipping().computeLowestVersion();
-        lastRemovalVersion =
-                Math.max(lastRemovalVersion, update.shipping().markers().lastRemovalVersion());
         updateConfirmations();
+        long removalVersion = update.shipping().markers().lastRemovalVersion();
+        if (removalVersion > lastRemovalVersion) {
+            lastRemovalVersion = removalVersion;
+            removalConfirmation = Stream.concat(shipped.stream().map(Shipped::confirmation), unshipped.stream())
+                    .filter(confirmation -> confirmation.version() <= removalVersion)
+                    .reduce((_, later) -> later)
+                    .map(confirmation -> new Confirmation(removalVersion, confirmation.sentNanos()))
+                    .orElse(null);
+        }
     }
 
     long getLastRemovalVersion() {
@@ -68,14 +79,20 @@ final class EdgeVersions {
         return selectVersion(mode, 0);
     }
 
-    /** The search of a check would have to be repeated if a removal lay between its version and the write's. */
+    /**
+     * The search of a check would have to be repeated if a removal lay between its version and the write's.
+     * Until a later confirmation is shipped, this returns the removal's own version, which needs at most one round for all searches.
+     */
     @Nullable
     Confirmation selectVersionSinceRemoval(ReadMode mode) {
-        return selectVersion(mode, lastRemovalVersion);
+        Confirmation confirmation = selectVersion(mode, lastRemovalVersion);
+        return confirmation == null && removalConfirmation != null && isRecent(removalConfirmation, mode)
+                ? removalConfirmation
+                : confirmation;
     }
 
     private @Nullable Confirmation selectVersion(ReadMode mode, long minVersion) {
-        if (!(mode instanceof ReadMode.Stale(long maxLagMillis))) {
+        if (!(mode instanceof ReadMode.Stale)) {
             return null;
         }
         long nowNanos = context.getNanoTime();
@@ -86,13 +103,17 @@ final class EdgeVersions {
         updateConfirmations();
         for (Shipped candidate : shipped) {
             Confirmation confirmation = candidate.confirmation();
-            if (confirmation.version() >= minVersion
-                    && nowNanos - confirmation.sentNanos()
-                            < maxLagMillis * MILLISECOND * MAX_INITIAL_LAG_PERCENT / 100) {
+            if (confirmation.version() >= minVersion && isRecent(confirmation, mode)) {
                 return confirmation;
             }
         }
         return null;
+    }
+
+    private boolean isRecent(Confirmation confirmation, ReadMode mode) {
+        return mode instanceof ReadMode.Stale(long maxLagMillis)
+                && context.getNanoTime() - confirmation.sentNanos()
+                        < maxLagMillis * MILLISECOND * MAX_INITIAL_LAG_PERCENT / 100;
     }
 
     /** Returns the stamp of a result at confirmation's version that is complete now, or null if it is too old for mode. */

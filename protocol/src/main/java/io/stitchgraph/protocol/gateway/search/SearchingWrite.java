@@ -222,6 +222,10 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
 
     /** Without confirmation, the search reads the write's version, which has the own edges. */
     private void startSearch(int position, ReadVersions.@Nullable Confirmation confirmation) {
+        startSearch(position, confirmation, /* hasBanVersion= */ confirmation == null);
+    }
+
+    private void startSearch(int position, ReadVersions.@Nullable Confirmation confirmation, boolean hasBanVersion) {
         KeyState state = states.get(position);
         cancelSearch(state);
         if (confirmation != null && ownEdges == null) {
@@ -236,7 +240,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
                         (code, message) -> handleOutcome(state, null, createFailure(code, message))));
         state.search = search;
         state.confirmation = confirmation;
-        if (confirmation == null) {
+        if (hasBanVersion) {
             search.search.setBanVersion(getVersion());
         }
         services.gateway().context().addCount(Counter.SEARCHES, 1);
@@ -263,7 +267,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         state.failure = null;
     }
 
-    /** Gives a stale search the version of the bans, or repeats it as a fresh one if a removal or a recovery lies between. */
+    /** Gives a stale search the version of the bans, or repeats it if a removal or a recovery lies between. */
     private void confirmEdgeVersion(int position) {
         KeyState state = states.get(position);
         ReadVersions.Confirmation confirmation = state.confirmation;
@@ -272,12 +276,17 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         }
         KeySearch search = requireNonNull(state.search);
         services.gateway().recentChanges().runWhenPublished(search, getVersion(), () -> {
-            if (services.edgeVersions().keepsEdges(confirmation.version(), getVersion()) && !hasSkippedLookup()) {
+            if (isUsable(confirmation)) {
                 search.search.setBanVersion(getVersion());
-            } else {
-                startSearch(position, null);
+                return;
             }
+            ReadVersions.Confirmation later = services.edgeVersions().selectVersionSinceRemoval(query.mode());
+            startSearch(position, later != null && isUsable(later) ? later : null, /* hasBanVersion= */ true);
         });
+    }
+
+    private boolean isUsable(ReadVersions.Confirmation confirmation) {
+        return services.edgeVersions().keepsEdges(confirmation.version(), getVersion()) && !hasSkippedLookup();
     }
 
     /** A removal in a version that a recovery has discarded could be the reason why a key was absent. */

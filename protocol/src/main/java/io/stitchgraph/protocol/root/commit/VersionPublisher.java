@@ -158,7 +158,7 @@ final class VersionPublisher {
                         StageDelta.decodeIfPresent(new ByteReader(block.deltas())) instanceof StageDelta.Activate;
             }
         }
-        // The root does not know what an activation changes.
+        // The root does not know which labels an activation changes. It bans no node, because bans are not staged.
         Bytes digest = isActivation || deltaBytes > computeMaxDigestedBytes()
                 ? Bytes.EMPTY
                 : Bytes.wrap(ChangeDigest.encode(shardDeltas, context.partitioner()));
@@ -169,7 +169,7 @@ final class VersionPublisher {
                 state.getVersion(),
                 changes.heavyUpdates(),
                 digest,
-                isActivation ? null : encodeBanHashes(changes.banHashes()),
+                encodeBanHashes(changes.banHashes()),
                 publishedShipping,
                 state.getBlocks().getVersion(),
                 List.of());
