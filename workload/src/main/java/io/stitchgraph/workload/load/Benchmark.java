@@ -210,12 +210,17 @@ public final class Benchmark implements AutoCloseable {
         }
     }
 
+    /**
+     * The result is negative for a late process, which then has a shorter warm-up. Its exit would leave a gap in the
+     * graph, for which the other slices' next runs would report right answers as wrong.
+     */
     private Duration computeStartDelay() {
         Instant startTime = settings.load().startTime();
         Duration delay = startTime == null ? START_DELAY : Duration.between(Instant.now(), startTime);
-        if (delay.isNegative()) {
-            throw new IllegalArgumentException("the start time %s passed %d ms before this process was ready"
-                    .formatted(startTime, delay.negated().toMillis()));
+        if (delay.plus(settings.load().warmup()).isNegative()) {
+            throw new IllegalArgumentException(
+                    "the start time %s passed %d ms before this process was ready, which is more than the warm-up"
+                            .formatted(startTime, delay.negated().toMillis()));
         }
         return delay;
     }

@@ -25,6 +25,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -403,6 +404,21 @@ class BenchmarkTest {
 
         assertThat(step.getLatency(Measure.LISTING).count()).isGreaterThan(20);
         assertThat(step.getLatency(Measure.LISTING).p50Millis()).isLessThan(500);
+    }
+
+    @Test
+    void startsLateOnlyWithinTheWarmUp() throws Exception {
+        preloadEdgeCount = 0;
+        BenchmarkReport report = runBenchmark(Slice.WHOLE, 0, createLateLoad(Duration.ofMillis(100)));
+        assertThat(report.answers().firstWrongAnswers()).isEmpty();
+        assertThat(report.nextPosition()).isPositive();
+        assertThatThrownBy(() -> runBenchmark(Slice.WHOLE, 0, createLateLoad(Duration.ofSeconds(5))))
+                .hasMessageContaining("more than the warm-up");
+    }
+
+    private static Load createLateLoad(Duration lateness) {
+        Instant startTime = Instant.now().minus(lateness);
+        return new Load(RATE, 8, Duration.ofSeconds(4), Duration.ofMillis(500), startTime, 0, 2, 0, false, true, null);
     }
 
     private Load createLoad(List<Double> rates, long stepMillis, boolean listsGiant) {
