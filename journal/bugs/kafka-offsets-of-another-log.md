@@ -16,7 +16,8 @@ at true redeliveries. Reading the records back would need a further ACL. A parti
 is accepted.
 
 **Cost.** One metadata request for each poll of a ban connector, and about 2 KB in each progress record, in a header that 0.6.0 ignores. A backdated record
-more than 100 records below the old end is still skipped.
+more than 100 records below the old end was still skipped, until the
+[log of sent records](../kafka-sink.md#the-log-of-sent-records).
 
 **Test.** `BanRedeliveryIT`: `keepsRetriedRecordsOutOfProgressOfRecreatedTopic`, `appliesRecordsOfRecreatedTopic`,
 `appliesRecordsThatReuseOffsetsOfTruncatedPartition`, `commitsNoOffsetOfRefusedBatchThatRebalanceHasDropped`

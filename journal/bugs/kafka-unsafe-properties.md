@@ -9,8 +9,7 @@ an unparsable ban vanished. The records of aborted transactions were applied.
 uncommitted records by default.
 
 **Fix.** `ColumnKinds` is shared, and only one kind may have bare numbers. A boolean is never a key. Tolerance without a report is refused. The
-samples have `read_committed`, and a task warns without it. That last case is open: a sink can neither set its consumer's level nor see the worker's,
-so a refusal would stop every connector of 0.6.0, and could not be met on a worker that forbids overrides.
+aborted transactions have [their own entry](kafka-aborted-transactions.md).
 
 **Cost.** A connector with only `errors.tolerance=all` needs another property.
 

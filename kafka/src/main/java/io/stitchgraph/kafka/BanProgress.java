@@ -1,6 +1,5 @@
 package io.stitchgraph.kafka;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -13,10 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param appliedEndOffset every change below this offset that has been sent is acknowledged
  * @param sentEndOffset no change from this offset on has been sent; those between the two offsets may have taken effect
  * @param basedOnVersion the version with which every copy of the changes between the two offsets is sent
- * @param timestamps those of the records below sentEndOffset
+ * @param logStartOffset the log of sent records is complete from this offset on. Release 0.6.0 has kept none.
+ * @param maxTimestamp the highest timestamp that the log has had
+ * @param lastPage the end of that log. {@link BanLease} has its other pages.
  */
 record BanProgress(
-        long appliedEndOffset, long sentEndOffset, long basedOnVersion, Start start, SentTimestamps timestamps) {
+        long appliedEndOffset,
+        long sentEndOffset,
+        long basedOnVersion,
+        Start start,
+        long logStartOffset,
+        long maxTimestamp,
+        SentRecords lastPage) {
+    private static final String PAGE_SEPARATOR = ";";
+
     /**
      * Where the progress in this cluster began.
      *
@@ -28,26 +37,36 @@ record BanProgress(
 
     /** Returns the progress before the first batch. */
     static BanProgress createInitial(long replayEndOffset) {
-        return new BanProgress(0, 0, 0, new Start(0, 0, replayEndOffset), SentTimestamps.NONE);
+        return createWithoutLog(new long[3], replayEndOffset);
     }
 
     /** value and details are the results of the two encoders. Release 0.6.0 has written no details. */
     static BanProgress decode(String value, @Nullable String details) {
-        long[] offsets = parseNumbers(value);
+        long[] offsets = SentRecords.parseNumbers(value);
         if (details == null) {
-            return new BanProgress(offsets[0], offsets[1], offsets[2], new Start(0, 0, 0), SentTimestamps.NONE);
+            return createWithoutLog(offsets, 0);
         }
-        long[] numbers = parseNumbers(details);
+        String[] parts = details.split(PAGE_SEPARATOR, -1);
+        long[] numbers = SentRecords.parseNumbers(parts[0]);
         return new BanProgress(
                 offsets[0],
                 offsets[1],
                 offsets[2],
                 new Start(numbers[0], numbers[1], numbers[2]),
-                SentTimestamps.decode(Arrays.copyOfRange(numbers, 3, numbers.length)));
+                numbers[3],
+                numbers[4],
+                SentRecords.decode(parts[1]));
     }
 
-    private static long[] parseNumbers(String text) {
-        return Arrays.stream(text.split(" ", -1)).mapToLong(Long::parseLong).toArray();
+    private static BanProgress createWithoutLog(long[] offsets, long replayEndOffset) {
+        return new BanProgress(
+                offsets[0],
+                offsets[1],
+                offsets[2],
+                new Start(0, 0, replayEndOffset),
+                Long.MAX_VALUE,
+                SentRecords.NO_TIMESTAMP,
+                SentRecords.NONE);
     }
 
     /** Kafka stores this text and the details, so later releases must be able to read them. */
@@ -56,36 +75,41 @@ record BanProgress(
     }
 
     String encodeDetails() {
-        return LongStream.concat(
-                        LongStream.of(start.offset(), start.version(), start.replayEndOffset()), timestamps.encode())
-                .mapToObj(Long::toString)
-                .collect(Collectors.joining(" "));
+        return LongStream.of(start.offset(), start.version(), start.replayEndOffset(), logStartOffset, maxTimestamp)
+                        .mapToObj(Long::toString)
+                        .collect(Collectors.joining(" "))
+                + PAGE_SEPARATOR
+                + lastPage.encode();
     }
 
-    /** Returns the progress before batch is sent with version. */
-    BanProgress withBatch(List<SinkRecord> batch, long version) {
+    /** Returns the progress before batch is sent with version, which the cluster had at its time sendMillis. */
+    BanProgress withBatch(List<SinkRecord> batch, long version, long sendMillis) {
         long offset = batch.get(0).originalKafkaOffset();
         return new BanProgress(
                 offset,
                 batch.get(batch.size() - 1).originalKafkaOffset() + 1,
                 version,
                 sentEndOffset <= start.offset() ? new Start(offset, version, start.replayEndOffset()) : start,
-                timestamps.withRecords(batch));
+                Math.min(logStartOffset, offset),
+                batch.stream().mapToLong(SentRecords::getTimestamp).reduce(maxTimestamp, Math::max),
+                lastPage.withBatch(batch, version, sendMillis));
     }
 
-    BanProgress withAppliedEndOffset(long offset) {
-        return new BanProgress(offset, sentEndOffset, basedOnVersion, start, timestamps);
+    /** Returns the progress in which version has the outcome of every sent change below endOffset. */
+    BanProgress withAcknowledgement(long endOffset, long version) {
+        return new BanProgress(
+                endOffset,
+                sentEndOffset,
+                basedOnVersion,
+                start,
+                logStartOffset,
+                maxTimestamp,
+                lastPage.withAppliedVersion(endOffset, version));
     }
 
-    /** Returns true if the progress has passed record without sending it, as it does if the consumer's offset is moved. */
-    boolean hasOmitted(SinkRecord record) {
-        return record.originalKafkaOffset() < appliedEndOffset
-                && (record.originalKafkaOffset() < start.offset() || timestamps.hasGapAt(record));
-    }
-
-    /** Returns true if another record was sent with the offset of record, so the partition has been truncated since. */
-    boolean isReplacement(SinkRecord record) {
-        return record.originalKafkaOffset() < sentEndOffset && timestamps.excludesRecord(record);
+    BanProgress withLastPage(SentRecords page) {
+        return new BanProgress(
+                appliedEndOffset, sentEndOffset, basedOnVersion, start, logStartOffset, maxTimestamp, page);
     }
 
     /** Returns the progress in which no record from offset on has been sent. */
@@ -95,6 +119,8 @@ record BanProgress(
                 offset,
                 basedOnVersion,
                 new Start(start.offset(), start.version(), Math.min(start.replayEndOffset(), offset)),
-                timestamps.truncateAt(offset));
+                logStartOffset,
+                maxTimestamp,
+                lastPage.truncateAt(offset));
     }
 }

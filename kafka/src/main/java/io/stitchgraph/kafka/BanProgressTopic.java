@@ -3,12 +3,18 @@ package io.stitchgraph.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -21,7 +27,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -46,49 +51,16 @@ final class BanProgressTopic implements AutoCloseable {
     /** A reader waits this long for the open transaction of a killed task. */
     private static final int TRANSACTION_TIMEOUT_MILLIS = 10_000;
 
-    private static final String DETAILS_HEADER = "details";
+    static final String DETAILS_HEADER = "details";
+
+    /** The key of a page has that of its progress, which ends with a partition, and its first offset. */
+    private static final Pattern PAGE_KEY = Pattern.compile("(?s)(.*)@([0-9]+)");
+
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
 
     /** A reader reads the newest segment in full, because it is never compacted. */
     private static final int SEGMENT_BYTES = 16 << 20;
-
-    /** The exclusive right to write the progress of one source partition. It is unusable after an exception. */
-    final class Lease implements AutoCloseable {
-        private final KafkaProducer<String, String> producer;
-        private final String key;
-        private BanProgress progress;
-
-        private Lease(KafkaProducer<String, String> producer, String key, BanProgress progress) {
-            this.producer = producer;
-            this.key = key;
-            this.progress = progress;
-        }
-
-        /** Returns a name that no other connector, cluster, topic or partition has. */
-        String getKey() {
-            return key;
-        }
-
-        BanProgress getProgress() {
-            return progress;
-        }
-
-        /** Returns once newProgress is durable. */
-        void writeProgress(BanProgress newProgress) {
-            producer.beginTransaction();
-            var record = new ProducerRecord<>(partition.topic(), partition.partition(), key, newProgress.encodeValue());
-            record.headers().add(DETAILS_HEADER, newProgress.encodeDetails().getBytes(UTF_8));
-            producer.send(record);
-            producer.commitTransaction();
-            progress = newProgress;
-        }
-
-        @Override
-        public void close() {
-            producer.close(Duration.ZERO);
-        }
-    }
 
     private final Map<String, Object> clientProperties;
     private final String connectorName;
@@ -96,6 +68,10 @@ final class BanProgressTopic implements AutoCloseable {
     private final Admin admin;
     private final KafkaConsumer<String, String> consumer;
     private final Map<String, ConsumerRecord<String, String>> recordsByKey = new HashMap<>();
+
+    /** For each progress, the offset in this topic of each full page, by the page's first offset in the source. */
+    private final Map<String, NavigableMap<Long, Long>> pageOffsetsByKey = new HashMap<>();
+
     private @Nullable Uuid checkedTopicId;
 
     BanProgressTopic(SinkConfig config) {
@@ -113,7 +89,7 @@ final class BanProgressTopic implements AutoCloseable {
     }
 
     /** The progress is that for sourceTopicId and for clusterId, so it starts anew if either has been replaced. */
-    Lease acquireLease(TopicPartition source, Uuid sourceTopicId, String clusterId) {
+    BanLease acquireLease(TopicPartition source, Uuid sourceTopicId, String clusterId) {
         prepareTopic();
         String sourceSuffix = "/" + sourceTopicId + "/" + source;
         String key = connectorName + "/" + clusterId + sourceSuffix;
@@ -124,14 +100,70 @@ final class BanProgressTopic implements AutoCloseable {
         try {
             producer.initTransactions();
             readToEnd();
-            ConsumerRecord<String, String> record = recordsByKey.get(key);
-            return new Lease(
-                    producer,
-                    key,
-                    record == null ? BanProgress.createInitial(findSentEndOffset(sourceSuffix)) : decodeRecord(record));
+            Map<String, BanProgress> progressByClusterId = findProgress(sourceSuffix);
+            BanProgress progress = progressByClusterId.remove(clusterId);
+            if (progress == null) {
+                progress = BanProgress.createInitial(progressByClusterId.values().stream()
+                        .mapToLong(BanProgress::sentEndOffset)
+                        .reduce(0, Math::max));
+            }
+            var lease = new BanLease(this, producer, source, key, progress);
+            progressByClusterId.forEach((otherId, otherProgress) ->
+                    lease.addOtherCluster(otherId, connectorName + "/" + otherId + sourceSuffix, otherProgress));
+            return lease;
         } catch (RuntimeException e) {
             producer.close(Duration.ZERO);
             throw e;
+        }
+    }
+
+    ProducerRecord<String, String> createRecord(String key, @Nullable String value) {
+        return new ProducerRecord<>(partition.topic(), partition.partition(), key, value);
+    }
+
+    /** A null text deletes the page. */
+    ProducerRecord<String, String> createPageRecord(String key, long firstOffset, @Nullable String text) {
+        return createRecord(formatPageKey(key, firstOffset), text);
+    }
+
+    NavigableMap<Long, Long> getPageOffsets(String key) {
+        return pageOffsetsByKey.computeIfAbsent(key, ignored -> new TreeMap<>());
+    }
+
+    /** Notes where the page with recordKey is, or that it is deleted. Returns false if recordKey is not that of a page. */
+    boolean indexPage(String recordKey, @Nullable Long offset) {
+        Matcher matcher = PAGE_KEY.matcher(recordKey);
+        if (!matcher.matches()) {
+            return false;
+        }
+        getPageOffsets(matcher.group(1)).compute(Long.valueOf(matcher.group(2)), (firstOffset, earlier) -> offset);
+        return true;
+    }
+
+    /** Returns an empty page if the topic no longer has the one that {@link #getPageOffsets} lists. */
+    SentRecords readPage(String key, long firstOffset) {
+        long offset = Objects.requireNonNull(getPageOffsets(key).get(firstOffset));
+        long position = consumer.position(partition);
+        List<SentRecords> pages = new ArrayList<>();
+        consumer.seek(partition, offset);
+        try {
+            readRecords(offset + 1, record -> {
+                if (record.offset() == offset && formatPageKey(key, firstOffset).equals(record.key())) {
+                    pages.add(SentRecords.decode(record.value()));
+                }
+            });
+        } finally {
+            consumer.seek(partition, position);
+        }
+        return pages.isEmpty() ? SentRecords.NONE : pages.get(0);
+    }
+
+    /** Returns the first offset that source still has, or 0 if its topic is deleted. */
+    long readStartOffset(TopicPartition source) {
+        try {
+            return readOffset(source, OffsetSpec.earliest());
+        } catch (UnknownTopicOrPartitionException e) {
+            return 0;
         }
     }
 
@@ -147,15 +179,21 @@ final class BanProgressTopic implements AutoCloseable {
         return BanProgress.decode(record.value(), details == null ? null : new String(details.value(), UTF_8));
     }
 
-    /** Returns how far this connector has sent a source partition to any cluster. */
-    private long findSentEndOffset(String sourceSuffix) {
-        Pattern keyPattern = Pattern.compile(Pattern.quote(connectorName) + "/[^/]+" + Pattern.quote(sourceSuffix));
-        return recordsByKey.values().stream()
-                .filter(record ->
-                        keyPattern.matcher(String.valueOf(record.key())).matches())
-                .mapToLong(record -> decodeRecord(record).sentEndOffset())
-                .max()
-                .orElse(0);
+    private static String formatPageKey(String key, long firstOffset) {
+        return key + "@" + firstOffset;
+    }
+
+    /** Returns how far this connector has sent a source partition to each cluster, by the cluster's id. */
+    private Map<String, BanProgress> findProgress(String sourceSuffix) {
+        Pattern keyPattern = Pattern.compile(Pattern.quote(connectorName) + "/([^/]+)" + Pattern.quote(sourceSuffix));
+        Map<String, BanProgress> progressByClusterId = new HashMap<>();
+        recordsByKey.forEach((key, record) -> {
+            Matcher matcher = keyPattern.matcher(key);
+            if (matcher.matches()) {
+                progressByClusterId.put(matcher.group(1), decodeRecord(record));
+            }
+        });
+        return progressByClusterId;
     }
 
     /** A topic that was deleted meanwhile is created again, unless the brokers have done that with another policy. */
@@ -180,6 +218,7 @@ final class BanProgressTopic implements AutoCloseable {
                     + policy.value() + ", but needs cleanup.policy=compact");
         }
         consumer.seekToBeginning(List.of(partition));
+        pageOffsetsByKey.clear();
         checkedTopicId = topicId;
     }
 
@@ -206,22 +245,32 @@ final class BanProgressTopic implements AutoCloseable {
 
     /** The consumer's own end offset would stop at another task's open transaction, before later committed records. */
     private void readToEnd() {
-        long endOffset = awaitResult(admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
-                        .partitionResult(partition))
+        readRecords(readOffset(partition, OffsetSpec.latest()), record -> {
+            String recordKey = String.valueOf(record.key());
+            if (!indexPage(recordKey, record.value() == null ? null : record.offset())) {
+                recordsByKey.compute(recordKey, (key, earlier) -> record.value() == null ? null : record);
+            }
+        });
+    }
+
+    private long readOffset(TopicPartition topicPartition, OffsetSpec spec) {
+        return awaitResult(admin.listOffsets(Map.of(topicPartition, spec)).partitionResult(topicPartition))
                 .offset();
+    }
+
+    /** It may also pass later records than endOffset. */
+    private void readRecords(long endOffset, Consumer<ConsumerRecord<String, String>> recordConsumer) {
         long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
         while (consumer.position(partition) < endOffset) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new TimeoutException(
                         "could not read " + partition + " up to offset=" + endOffset + " in " + READ_TIMEOUT);
             }
-            consumer.poll(POLL_TIMEOUT)
-                    .forEach(record -> recordsByKey.compute(
-                            record.key(), (key, earlier) -> record.value() == null ? null : record));
+            consumer.poll(POLL_TIMEOUT).forEach(recordConsumer);
         }
     }
 
-    private static <T> T awaitResult(KafkaFuture<T> future) {
+    static <T> T awaitResult(Future<T> future) {
         try {
             return future.get();
         } catch (ExecutionException e) {

@@ -3,8 +3,8 @@ package io.stitchgraph.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.client.ClusterBinding;
+import io.stitchgraph.client.ReplicationStatus;
 import io.stitchgraph.client.StitchgraphClient;
-import io.stitchgraph.kafka.BanProgressTopic.Lease;
 import io.stitchgraph.kafka.BanSender.Item;
 import io.stitchgraph.kafka.RecordMapper.BanChange;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ final class BanRecordWriter implements RecordWriter {
     private final RecordMapper mapper;
     private final BanProgressTopic progressTopic;
     private final @Nullable ErrantRecordReporter reporter;
-    private final Map<TopicPartition, Lease> leases = new HashMap<>();
+    private final Map<TopicPartition, BanLease> leases = new HashMap<>();
     private final SourceTopics sourceTopics;
     private final Set<TopicPartition> partitionsToRewind = new HashSet<>();
 
@@ -145,7 +145,7 @@ final class BanRecordWriter implements RecordWriter {
     }
 
     private void closeLeases(Collection<TopicPartition> partitions) {
-        partitions.stream().map(leases::remove).filter(Objects::nonNull).forEach(Lease::close);
+        partitions.stream().map(leases::remove).filter(Objects::nonNull).forEach(BanLease::close);
     }
 
     /** The records in hand may be from either topic, and the consumer may have passed the new one's first records. */
@@ -158,26 +158,26 @@ final class BanRecordWriter implements RecordWriter {
     }
 
     private void writePartition(TopicPartition partition, List<Item> items) {
-        Lease lease = getLease(partition, items.get(0).getOffset());
+        BanLease lease = getLease(partition, items.get(0).getOffset());
         List<Item> earlierItems = items.stream()
-                .takeWhile(item -> !lease.getProgress().isReplacement(item.record()))
+                .takeWhile(item -> !lease.isReplacement(item.record()))
                 .toList();
         writeItems(partition, lease, earlierItems);
         if (earlierItems.size() < items.size()) {
             long offset = items.get(earlierItems.size()).getOffset();
             LOG.warn("{} was truncated, and has new records from offset={}", partition, offset);
-            lease.writeProgress(lease.getProgress().truncateAt(offset));
+            lease.truncateAt(offset);
             writeItems(partition, lease, items.subList(earlierItems.size(), items.size()));
         }
     }
 
-    private void writeItems(TopicPartition partition, Lease lease, List<Item> allItems) {
+    private void writeItems(TopicPartition partition, BanLease lease, List<Item> allItems) {
         long appliedEndOffset = lease.getProgress().appliedEndOffset();
         List<Item> items = allItems.stream()
                 .filter(item -> item.getOffset() >= appliedEndOffset)
                 .toList();
         List<Item> omittedItems = allItems.stream()
-                .filter(item -> lease.getProgress().hasOmitted(item.record()))
+                .filter(item -> lease.hasOmitted(item.record()))
                 .toList();
         int skippedCount = allItems.size() - items.size() - omittedItems.size();
         if (skippedCount > 0) {
@@ -194,22 +194,22 @@ final class BanRecordWriter implements RecordWriter {
         for (int index = 0; index < items.size(); ) {
             index += writeBatch(lease, items.subList(index, items.size()));
         }
-        lease.writeProgress(lease.getProgress().withAppliedEndOffset(computeEndOffset(items)));
+        lease.writeProgress(lease.getProgress());
     }
 
     /** Later records have overtaken items, so they are based on version 0, and yield to every opposite decision. */
-    private void writeOmittedItems(Lease lease, List<Item> items) {
+    private void writeOmittedItems(BanLease lease, List<Item> items) {
         for (int index = 0; index < items.size(); ) {
             List<Item> batch = selectBatch(items.subList(index, items.size()), Long.MAX_VALUE);
             BanSender sender = createSender(lease, computeEndOffset(batch));
-            sender.repeatBatch(batch, 0);
+            sender.repeatBatch(sender.dropOutdatedReplays(batch, lease), 0);
             sender.refusedRecords.reportRecords(reporter);
             sender.skippedRecords.reportRecords(reporter);
             index += batch.size();
         }
     }
 
-    private BanSender createSender(Lease lease, long endOffset) {
+    private BanSender createSender(BanLease lease, long endOffset) {
         return new BanSender(
                 client,
                 UUID.nameUUIDFromBytes((lease.getKey() + "@" + endOffset).getBytes(UTF_8))
@@ -217,27 +217,30 @@ final class BanRecordWriter implements RecordWriter {
     }
 
     /** Writes the first batch of items, and returns its size. */
-    private int writeBatch(Lease lease, List<Item> items) {
+    private int writeBatch(BanLease lease, List<Item> items) {
         BanProgress progress = lease.getProgress();
         boolean isRepeated = items.get(0).getOffset() < progress.sentEndOffset();
         List<Item> batch = selectBatch(items, isRepeated ? progress.sentEndOffset() : Long.MAX_VALUE);
         if (!isRepeated) {
-            progress = progress.withBatch(batch.stream().map(Item::record).toList(), client.readVersion());
-            lease.writeProgress(progress);
+            // Unlike a read of the time of a version, this call is also answered during a restore.
+            ReplicationStatus now = client.readReplication();
+            lease.writeBatch(batch.stream().map(Item::record).toList(), now.version(), now.timeMillis());
+            progress = lease.getProgress();
         }
         BanSender sender = createSender(lease, progress.sentEndOffset());
-        List<Item> currentItems = sender.dropOutdatedReplays(batch, progress.start());
+        List<Item> currentItems = sender.dropOutdatedReplays(batch, lease);
         if (isRepeated) {
             sender.repeatBatch(currentItems, progress.basedOnVersion());
         } else {
             sender.sendBatch(currentItems, progress.basedOnVersion());
         }
         sender.refusedRecords.reportRecords(reporter);
+        lease.acknowledgeBatch(computeEndOffset(batch), sender.getAppliedVersion());
         try {
             sender.skippedRecords.reportRecords(reporter);
         } catch (ConnectException e) {
             // The task's failure is the report. Without this progress, every restart would fail at the same records.
-            lease.writeProgress(progress.withAppliedEndOffset(computeEndOffset(batch)));
+            lease.writeProgress(lease.getProgress());
             throw new ConnectException(
                     "skipped " + sender.skippedRecords.describeRecords()
                             + "; a restart of the task continues after them",
@@ -247,8 +250,8 @@ final class BanRecordWriter implements RecordWriter {
     }
 
     /** If the offsets go back, another task may have had the partition, and a new lease reads its progress. */
-    private Lease getLease(TopicPartition partition, long firstOffset) {
-        Lease lease = leases.get(partition);
+    private BanLease getLease(TopicPartition partition, long firstOffset) {
+        BanLease lease = leases.get(partition);
         if (lease != null && firstOffset < lease.getProgress().appliedEndOffset()) {
             closeLeases(List.of(partition));
         }

@@ -36,6 +36,7 @@ final class BanSender {
 
     private final StitchgraphClient client;
     private final String idempotencyKey;
+    private long appliedVersion;
 
     BanSender(StitchgraphClient client, String idempotencyKey) {
         this.client = client;
@@ -43,6 +44,7 @@ final class BanSender {
     }
 
     void sendBatch(List<Item> batch, long basedOnVersion) {
+        appliedVersion = Math.max(appliedVersion, basedOnVersion);
         sendGroups(
                 List.copyOf(batch.stream()
                         .collect(Collectors.groupingBy(item ->
@@ -65,6 +67,7 @@ final class BanSender {
         for (Item item : batch) {
             List<BanEvent> events = readHistory(item.change().node());
             BanEvent lastEvent = findLast(events);
+            appliedVersion = Math.max(appliedVersion, lastEvent == null ? 0 : lastEvent.version());
             boolean isBanned = lastEvent != null && lastEvent.banned();
             boolean isChangedSince = lastEvent != null && lastEvent.version() > basedOnVersion;
             // With version 0 no copy has been sent, so only the present state counts.
@@ -87,30 +90,36 @@ final class BanSender {
         sendBatch(unappliedItems, isUsable ? basedOnVersion : freshVersion);
     }
 
-    /**
-     * Leaves out each change that another cluster has got before, if this one began with a decision on its node that is
-     * later than the record. That decision is an analyst's, or that of any record which was applied with a delay.
-     */
-    List<Item> dropOutdatedReplays(List<Item> batch, BanProgress.Start start) {
+    /** Leaves out each change that another cluster has got before, if this one has a decision on its node that may be later. */
+    List<Item> dropOutdatedReplays(List<Item> batch, BanLease lease) {
+        BanProgress.Start start = lease.getProgress().start();
+        List<List<BanEvent>> histories = batch.stream()
+                .takeWhile(item -> item.getOffset() < start.replayEndOffset())
+                .map(item -> readHistory(item.change().node()))
+                .toList();
+        if (histories.isEmpty()) {
+            return batch;
+        }
+        var filter = new ReplayFilter(client.readReplication(), start.version());
         List<Item> items = new ArrayList<>();
-        for (Item item : batch) {
-            BanEvent lastEvent = item.getOffset() < start.replayEndOffset()
-                    ? findLast(readHistory(item.change().node()))
-                    : null;
-            Long timestamp = item.record().timestamp();
-            if (lastEvent == null
-                    || lastEvent.version() > start.version()
-                    || (timestamp != null && lastEvent.time().toEpochMilli() < timestamp)) {
+        for (int index = 0; index < histories.size(); index++) {
+            Item item = batch.get(index);
+            BanEvent lastEvent = findLast(histories.get(index));
+            String reason = filter.findReasonToYield(item, lastEvent, lease.findOtherEntries(item.record()));
+            if (reason == null) {
                 items.add(item);
-            } else if (lastEvent.banned() != item.change().banned()) {
-                skippedRecords.addRecord(
-                        item.record(),
-                        new DataException(
-                                "this cluster began with an opposite decision on its node, which an analyst or an"
-                                        + " earlier or later record has made; send it again if it still holds"));
+            } else if ((lastEvent != null && lastEvent.banned())
+                    != item.change().banned()) {
+                skippedRecords.addRecord(item.record(), new DataException(reason));
             }
         }
+        items.addAll(batch.subList(histories.size(), batch.size()));
         return items;
+    }
+
+    /** Returns a version that has the outcome of every change that this sender has got. */
+    long getAppliedVersion() {
+        return appliedVersion;
     }
 
     private boolean isReadable(long version) {
@@ -169,6 +178,7 @@ final class BanSender {
     }
 
     private void handleSkippedNodes(List<Item> group, BanResult result) {
+        appliedVersion = Math.max(appliedVersion, result.version());
         Set<String> skippedNodes = Set.copyOf(result.skippedNodes());
         Set<String> blockedNodes = Set.copyOf(result.blockedNodes());
         for (Item item : group) {

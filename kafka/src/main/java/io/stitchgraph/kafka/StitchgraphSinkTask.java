@@ -3,6 +3,7 @@ package io.stitchgraph.kafka;
 import io.stitchgraph.client.ClusterBinding;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +38,9 @@ public final class StitchgraphSinkTask extends SinkTask {
     /** The delay of a retry, and the period at which an idle task checks its unacknowledged requests. */
     private static final long RETRY_DELAY_MILLIS = 500;
 
+    /** A crash makes Kafka deliver the uncommitted records again, which brings back an edge that was removed meanwhile. */
+    private static final long EDGE_COMMIT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
     /** Kafka's errors that last until someone changes a setting. */
     private static final List<Class<? extends KafkaException>> PERMANENT_ERRORS = List.of(
             ConnectException.class,
@@ -58,6 +62,9 @@ public final class StitchgraphSinkTask extends SinkTask {
     private @Nullable RecordWriter writer;
     private boolean isConnected;
 
+    /** When the first edges after the last request for a commit were accepted. */
+    private @Nullable Long uncommittedSinceNanos;
+
     @Override
     public String version() {
         return StitchgraphSinkConnector.VERSION;
@@ -71,10 +78,7 @@ public final class StitchgraphSinkTask extends SinkTask {
             throw new ConfigException(String.join("; ", errors));
         }
         if (!properties.containsKey(SinkConfig.ISOLATION_LEVEL)) {
-            LOG.warn(
-                    "The records of aborted transactions are applied, unless the connector has {}=read_committed or the worker"
-                            + " has consumer.isolation.level=read_committed",
-                    SinkConfig.ISOLATION_LEVEL);
+            ConsumerIsolation.requireReadCommitted(context);
         }
         ClusterBinding binding = config.createClusterBinding();
         var mapper = new RecordMapper(config);
@@ -117,7 +121,14 @@ public final class StitchgraphSinkTask extends SinkTask {
                 context.offset(partition, 0);
             }
         }
-        if (startedWriter.hasUnacknowledgedRecords()) {
+        if (uncommittedSinceNanos == null && !records.isEmpty() && startedWriter instanceof EdgeRecordWriter) {
+            uncommittedSinceNanos = System.nanoTime();
+        } else if (uncommittedSinceNanos != null
+                && System.nanoTime() - uncommittedSinceNanos >= EDGE_COMMIT_INTERVAL_NANOS) {
+            context.requestCommit();
+            uncommittedSinceNanos = null;
+        }
+        if (startedWriter.hasUnacknowledgedRecords() || uncommittedSinceNanos != null) {
             context.timeout(RETRY_DELAY_MILLIS);
         }
     }

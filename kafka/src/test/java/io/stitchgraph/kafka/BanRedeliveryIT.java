@@ -8,6 +8,7 @@ import io.stitchgraph.client.ClusterBinding;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -26,6 +28,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -39,12 +42,11 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted redeliveries to writers in this JVM, which stand for successive tasks, with a real broker and cluster. */
 @Timeout(200)
 class BanRedeliveryIT {
-    private static final int BASE_PORT = 29_200;
+    private static final int BASE_PORT = SecuredCluster.FIRST_TEST_PORT + 100;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path directory;
@@ -59,6 +61,7 @@ class BanRedeliveryIT {
         return CompletableFuture.completedFuture(null);
     };
     private final Map<String, String> properties = new HashMap<>();
+    private final List<String> contextCalls = new ArrayList<>();
     private ClusterBinding binding;
     private String topic;
 
@@ -81,15 +84,10 @@ class BanRedeliveryIT {
     void createTopic(TestInfo test) throws Exception {
         topic = test.getTestMethod().orElseThrow().getName();
         broker.createTopic(topic, 1);
+        connectTo(cluster);
         properties.putAll(Map.of(
                 "name",
                 "decisions",
-                SinkConfig.URLS,
-                cluster.urls.getFirst(),
-                SinkConfig.TOKEN,
-                cluster.readToken("write"),
-                SinkConfig.CA_FILE,
-                cluster.directory.resolve("ca.pem").toString(),
                 SinkConfig.BANS,
                 "true",
                 SinkConfig.NODE_PREFIX,
@@ -305,23 +303,113 @@ class BanRedeliveryIT {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "a copied decision does not show which record has made it")
-    void replaysBanThatFollowsCopiedUnbanOfEarlierRecord() {
-        try (var progressTopic = new BanProgressTopic(new SinkConfig(properties));
-                var lease = progressTopic.acquireLease(
-                        new TopicPartition(topic, 0), progressTopic.readTopicId(topic), "earlier")) {
-            lease.writeProgress(BanProgress.decode("3 3 7", null));
-        }
-        writeDecision("a", true);
+    void replaysBanThatFollowsCopiedUnbanOfEarlierRecord() throws Exception {
+        List<SinkRecord> records =
+                List.of(createRecord(0, "a", true), createRecord(1, "a", false), createRecord(2, "a", true));
+        BanRecordWriter writer = createWriter(reporter);
+        writer.writeRecords(records.subList(0, 1));
+        long banVersion = cluster.client.readVersion();
+        writer.writeRecords(records.subList(1, 2));
+        long unbanVersion = cluster.client.readVersion();
+        writer.writeRecords(records.subList(2, 3));
+
+        SecuredCluster copy = switchToCopy(List.of(
+                List.of("--version", banVersion), List.of("--after-version", banVersion, "--version", unbanVersion)));
+        createWriter(reporter).writeRecords(records);
+
+        assertThat(copy.isBanned(topic + ":a")).isTrue();
+        assertThat(reportedOffsets).containsExactly(0L);
+    }
+
+    @Test
+    void keepsDecisionsThatRestoredBackupHasAfterReplayedRecords() throws Exception {
+        List<SinkRecord> records = new ArrayList<>(List.of(createRecord(0, "a", true), createRecord(1, "b", false)));
+        LongStream.range(2, 200).forEach(offset -> records.add(createRecord(offset, "kept", true)));
+        BanRecordWriter writer = createWriter(reporter);
+        writer.writeRecords(records);
+        writeDecision("a", false);
+        writeDecision("b", true);
+        writeDecision("d", true);
+        long backupVersion = cluster.client.readVersion();
+        records.addAll(
+                List.of(createRecord(200, "c", true), createRecord(201, "d", false), createRecord(202, "e", true)));
+        writer.writeRecords(records.subList(200, 203));
+
+        SecuredCluster copy = switchToCopy(List.of(List.of("--version", backupVersion)));
+        copy.client.writeBans(List.of(topic + ":e"), true);
+        copy.client.writeBans(List.of(topic + ":e"), false);
+        createWriter(reporter).writeRecords(records);
+
+        assertThat(Stream.of("a", "b", "c", "d", "e", "kept").filter(id -> copy.isBanned(topic + ":" + id)))
+                .containsExactly("b", "c", "kept");
+        assertThat(reportedOffsets).containsExactly(0L, 1L, 202L);
+    }
+
+    @Test
+    void appliesBackdatedAndOmittedRecordsFarBelowLastSentOne() {
+        BanRecordWriter writer = createWriter(reporter);
+        writer.writeRecords(LongStream.range(0, 2000)
+                .filter(offset -> offset != 5)
+                .mapToObj(offset -> createTimedBan(offset, "a", 1000 + offset))
+                .toList());
         writeDecision("a", false);
 
+        writer.writeRecords(List.of(createTimedBan(4, "a", 1004), createTimedBan(5, "omitted", 1005)));
         createWriter(reporter)
-                .writeRecords(
-                        List.of(createRecord(0, "a", true), createRecord(1, "a", false), createRecord(2, "a", true)));
+                .writeRecords(List.of(createTimedBan(700, "a", 1700), createTimedBan(701, "backdated", 5)));
+        assertThat(selectBanned("a", "omitted", "backdated")).containsExactly("omitted", "backdated");
 
-        assertThat(selectBanned("a")).containsExactly("a");
+        writeDecision("backdated", false);
+        createWriter(reporter)
+                .writeRecords(List.of(
+                        createTimedBan(4, "a", 1004),
+                        createTimedBan(700, "a", 1700),
+                        createTimedBan(701, "backdated", 5),
+                        createTimedBan(1500, "new", 2500)));
+        assertThat(selectBanned("a", "backdated", "new")).containsExactly("new");
+        assertThat(reportedOffsets).isEmpty();
+    }
+
+    @Test
+    void deletesPagesOfRecordsThatSourceHasDeleted() throws Exception {
+        properties.put(SinkConfig.PROGRESS_TOPIC, topic + "-progress");
+        broker.writeValues(topic, Stream.generate(() -> "{}").limit(250).toArray(String[]::new));
+        broker.admin
+                .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(250)))
+                .all()
+                .get();
+        BanRecordWriter writer = createWriter(reporter);
+        for (long start = 0; start < 500; start += 100) {
+            writer.writeRecords(LongStream.range(start, start + 100)
+                    .mapToObj(offset -> createRecord(offset, "a", true))
+                    .toList());
+        }
+
+        assertThat(broker.readRecords(topic + "-progress"))
+                .filteredOn(record -> record.value() == null)
+                .extracting(record -> record.key().replaceAll(".*@", ""))
+                .containsExactly("0", "100");
+    }
+
+    @Test
+    void requestsCommitOfEdgesAfterOneSecond() throws InterruptedException {
+        properties.keySet().removeAll(List.of(SinkConfig.BANS, SinkConfig.NODE_PREFIX));
+        properties.put(SinkConfig.ISOLATION_LEVEL, "read_committed");
+        StitchgraphSinkTask task = startTask();
+
+        task.put(List.of(createRecord(0, Map.of("source", "account:1", "target", "card:1"))));
+        assertThat(contextCalls).endsWith("timeout").doesNotContain("requestCommit");
+        Thread.sleep(1000);
+        task.put(List.of());
+
+        assertThat(contextCalls).containsOnlyOnce("requestCommit");
+    }
+
+    @Test
+    void refusesToStartIfConsumerCannotExcludeAbortedTransactions() {
+        assertThatThrownBy(this::startTask)
+                .isInstanceOf(ConnectException.class)
+                .hasMessageContaining("consumer.override.isolation.level=read_committed");
     }
 
     @Test
@@ -374,11 +462,8 @@ class BanRedeliveryIT {
     @Test
     void commitsNoOffsetOfRefusedBatchThatRebalanceHasDropped() {
         properties.put(SinkConfig.PROGRESS_TOPIC, "not a topic");
-        var task = new StitchgraphSinkTask();
-        task.initialize((SinkTaskContext) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {SinkTaskContext.class}, (_, _, _) -> null));
-        task.start(properties);
-        resources.add(task::stop);
+        properties.put(SinkConfig.ISOLATION_LEVEL, "read_committed");
+        StitchgraphSinkTask task = startTask();
         List<TopicPartition> partitions = List.of(new TopicPartition(topic, 0));
         task.open(partitions);
         assertThatThrownBy(() -> task.put(List.of(createRecord(0, "a", true))))
@@ -414,6 +499,42 @@ class BanRedeliveryIT {
         assertThatThrownBy(() -> createWriter(null).writeRecords(records))
                 .isInstanceOf(DataException.class)
                 .hasMessageContaining("guest");
+    }
+
+    /** The task's context has no consumer. */
+    private StitchgraphSinkTask startTask() {
+        var task = new StitchgraphSinkTask();
+        task.initialize((SinkTaskContext) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {SinkTaskContext.class}, (_, method, _) -> {
+                    contextCalls.add(method.getName());
+                    return null;
+                }));
+        task.start(properties);
+        resources.add(task::stop);
+        return task;
+    }
+
+    /** Imports an export with each of exportOptions into a new cluster, to which the next writers send. */
+    private SecuredCluster switchToCopy(List<List<Object>> exportOptions) throws Exception {
+        var copy = new SecuredCluster(
+                Files.createDirectory(directory.resolve(topic)), BASE_PORT + 20, SecuredCluster.SMALL_JVM_OPTIONS, 1);
+        resources.add(copy);
+        for (List<Object> options : exportOptions) {
+            Path file = copy.directory.resolve("export.jsonl");
+            cluster.runCommand(
+                    "export",
+                    Stream.concat(options.stream(), Stream.of("--output", file)).toArray());
+            copy.waitUntilReady();
+            copy.runCommand("import", file);
+        }
+        connectTo(copy);
+        return copy;
+    }
+
+    private void connectTo(SecuredCluster target) throws Exception {
+        properties.put(SinkConfig.URLS, target.urls.getFirst());
+        properties.put(SinkConfig.TOKEN, target.readToken("write"));
+        properties.put(SinkConfig.CA_FILE, target.directory.resolve("ca.pem").toString());
     }
 
     private void recreateTopic() throws Exception {

@@ -15,10 +15,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Three server processes with TLS and tokens. Unlike the sink's default, they take the id "guest" for a placeholder. */
+/** Server processes with TLS and tokens. Unlike the sink's default, they take the id "guest" for a placeholder. */
 final class SecuredCluster implements AutoCloseable {
     static final List<String> SMALL_JVM_OPTIONS =
             List.of("-Xmx700m", "-XX:ActiveProcessorCount=2", "-Dstitchgraph.warmUpMillis=0");
+    static final int FIRST_TEST_PORT = Integer.getInteger("kafka.basePort", 29_100);
     private static final String JAR = "../cli/target/lib/stitchgraph.jar";
 
     final Path directory;
@@ -28,8 +29,12 @@ final class SecuredCluster implements AutoCloseable {
 
     /** The servers take the six ports from basePort. */
     SecuredCluster(Path parentDirectory, int basePort, List<String> jvmOptions) throws Exception {
+        this(parentDirectory, basePort, jvmOptions, 3);
+    }
+
+    SecuredCluster(Path parentDirectory, int basePort, List<String> jvmOptions, int serverCount) throws Exception {
         directory = parentDirectory.resolve("graph");
-        List<String> hosts = IntStream.range(0, 3)
+        List<String> hosts = IntStream.range(0, serverCount)
                 .mapToObj(id -> "127.0.0." + (id + 1) + ":" + (basePort + 2 * id))
                 .toList();
         urls = hosts.stream().map(host -> "https://" + host).toList();
@@ -68,6 +73,18 @@ final class SecuredCluster implements AutoCloseable {
                         .setCaFile(directory.resolve("ca.pem"))
                         .setFailoverDelay(Duration.ofSeconds(1))
                         .setTimeout(Duration.ofSeconds(60)));
+    }
+
+    /** Runs a command of the launcher against this cluster, with the admin token. */
+    void runCommand(String name, Object... arguments) throws Exception {
+        new ChildProcess(
+                        ChildProcess.TEST_JAVA_HOME,
+                        directory.resolve("commands.log"),
+                        List.of("-jar", JAR, name, "--url", urls.getFirst()),
+                        List.of("--ca-file", directory.resolve("ca.pem")),
+                        List.of("--token-file", directory.resolve("admin.token")),
+                        List.of(arguments))
+                .awaitSuccess();
     }
 
     String readToken(String role) throws IOException {

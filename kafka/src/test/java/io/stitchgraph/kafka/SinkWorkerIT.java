@@ -35,13 +35,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The plugin archive in a real worker, with the connectors of docs/kafka.md, a real broker and a secured cluster. */
 @Timeout(400)
 class SinkWorkerIT {
-    private static final int BASE_PORT = 29_100;
+    private static final int BASE_PORT = SecuredCluster.FIRST_TEST_PORT;
     private static final int JAVA_17_CLASS_VERSION = 61;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -158,18 +156,24 @@ class SinkWorkerIT {
 
     @Test
     void ignoresAbortedTransaction() throws Exception {
-        assertThat(storesAbortedEdge("committed", worker.createConfig("payments", "committed")))
+        assertThat(storesAbortedEdge(
+                        "committed",
+                        worker.createConfig("payments", "committed").put(SinkConfig.ISOLATION_LEVEL, "read_committed")))
                 .isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionFailedError.class,
-            value = "a sink can neither set nor see the isolation level of its consumer")
     void ignoresAbortedTransactionWithoutIsolationLevel() throws Exception {
         ObjectNode config = worker.createConfig("payments", "uncommitted");
         config.remove(SinkConfig.ISOLATION_LEVEL);
         assertThat(storesAbortedEdge("uncommitted", config)).isFalse();
+    }
+
+    @Test
+    void appliesAbortedTransactionIfConnectorAsksForIt() throws Exception {
+        ObjectNode config =
+                worker.createConfig("payments", "asked").put(SinkConfig.ISOLATION_LEVEL, "read_uncommitted");
+        assertThat(storesAbortedEdge("asked", config)).isTrue();
     }
 
     private static boolean storesAbortedEdge(String topic, ObjectNode config) throws Exception {

@@ -73,6 +73,8 @@ class ExactRestoreTest {
         assertThat(beginAndGetStatus(EXPORT_VERSION).exportVersions()).isEmpty();
         assertThat(finishRestore(restoreId))
                 .isEqualTo(other == OtherWrite.NONE ? ImportState.Mode.RESTORED : ImportState.Mode.NONE);
+        assertThat(readImports().state().clusterId()).isEqualTo("source");
+        assertThat(readImports().state().applied().version()).isEqualTo(EXPORT_VERSION);
     }
 
     @Test

@@ -27,7 +27,7 @@ public record ImportState(
 
     /** The ordinals are stored. */
     public enum Mode {
-        /** The cluster is no copy. */
+        /** The cluster is no copy. If it has an applied version, a restore has stored that beside other writes. */
         NONE,
         /** It equals the applied version, and takes any call. */
         RESTORED,
@@ -129,7 +129,7 @@ public record ImportState(
                 new ImportState(
                         begin.isStandby() || mode == Mode.STANDBY ? Mode.STANDBY : Mode.IMPORTING,
                         begin.clusterId(),
-                        applied,
+                        mode == Mode.NONE ? Point.NONE : applied,
                         new Point(begin.version(), Math.max(begin.readTimeMillis(), pending.timeMillis())),
                         begin.importId(),
                         version,
@@ -149,10 +149,10 @@ public record ImportState(
                                 Mode.PROMOTED, clusterId, applied, pending, NO_IMPORT, version, sourceOldestVersion)
                         : this;
             case ImportStep.RecordRestore restore ->
-                isReadOnly()
+                isReadOnly() || (!restore.isExact() && mode != Mode.NONE)
                         ? this
                         : new ImportState(
-                                Mode.RESTORED,
+                                restore.isExact() ? Mode.RESTORED : Mode.NONE,
                                 restore.clusterId(),
                                 new Point(restore.version(), 0),
                                 Point.NONE,

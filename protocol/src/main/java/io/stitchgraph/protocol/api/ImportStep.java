@@ -30,11 +30,15 @@ public sealed interface ImportStep {
     /** Ends a standby or an import. Unless isForced, it needs a complete copy of some version of the source. */
     record Promote(boolean isForced) implements ImportStep {}
 
-    /** The root's own step at the end of a restore of one export into an empty cluster. */
-    record RecordRestore(String clusterId, long version) implements ImportStep {}
+    /**
+     * The root's own step at the end of a restore that has a whole export.
+     *
+     * @param isExact true if the cluster was empty and has taken no other write. False needs cluster version 7.
+     */
+    record RecordRestore(String clusterId, long version, boolean isExact) implements ImportStep {}
 
     static ImportStep decode(ByteReader reader) {
-        return switch (reader.readVarintBelow(4)) {
+        return switch (reader.readVarintBelow(5)) {
             case 0 ->
                 new Begin(
                         reader.readVarint(),
@@ -45,7 +49,8 @@ public sealed interface ImportStep {
                         reader.readVarint());
             case 1 -> new Finish(reader.readVarint(), reader.readBoolean(), reader.readVarint());
             case 2 -> new Promote(reader.readBoolean());
-            default -> new RecordRestore(reader.readString(), reader.readVarint());
+            case 3 -> new RecordRestore(reader.readString(), reader.readVarint(), /* isExact= */ true);
+            default -> new RecordRestore(reader.readString(), reader.readVarint(), /* isExact= */ false);
         };
     }
 
@@ -66,7 +71,9 @@ public sealed interface ImportStep {
                         .writeVarint(finish.sourceOldestVersion());
             case Promote promote -> writer.writeVarint(2).writeBoolean(promote.isForced());
             case RecordRestore restore ->
-                writer.writeVarint(3).writeString(restore.clusterId()).writeVarint(restore.version());
+                writer.writeVarint(restore.isExact() ? 3 : 4)
+                        .writeString(restore.clusterId())
+                        .writeVarint(restore.version());
         }
     }
 }

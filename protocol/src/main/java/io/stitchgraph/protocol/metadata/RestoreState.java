@@ -190,6 +190,14 @@ public record RestoreState(
                 : null;
     }
 
+    /** Returns the oldest whole export of the first cluster. A newer one may be a salvage, which can lack writes up to its version. */
+    public @Nullable Export findBaseExport() {
+        return exports.stream()
+                .filter(export -> export.isWhole() && clusterIds.indexOf(export.clusterId()) == 0)
+                .min(Comparator.comparingLong(Export::version))
+                .orElse(null);
+    }
+
     public RestoreStatus createStatus() {
         String clusterId = findIncompleteClusterId();
         List<Export> loaded =

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.root.commit;
 
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.ImportStep;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -99,10 +100,11 @@ final class RestoreCoordinator {
         VersionGap gap = null;
         if (restore != null && (step instanceof RestoreStep.End || restore.isComplete())) {
             LOGGER.info("restore {} ends {}", restore.id(), restore.isComplete() ? "with all files" : "by request");
-            RestoreState.Export export = restore.findOnlyExport();
-            if (export != null) {
+            RestoreState.Export export = restore.findBaseExport();
+            boolean isExact = restore.findOnlyExport() != null;
+            if (export != null && (isExact || state.getClusterVersion() >= ClusterVersionRange.RELEASE_070)) {
                 commandQueue.accept(new RootCommand.ChangeImport(
-                        new ImportStep.RecordRestore(export.clusterId(), export.version())));
+                        new ImportStep.RecordRestore(export.clusterId(), export.version(), isExact)));
             }
             gap = VersionGap.createAfter(
                     findLastReadableVersion(restore),
