@@ -7,7 +7,10 @@ import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions.Confirmation;
 import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.storage.edge.ReadPriority;
 import java.util.ArrayDeque;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,11 @@ final class EdgeVersions {
     /** The rest of maxLagMillis is left for the search. */
     private static final int MAX_INITIAL_LAG_PERCENT = 80;
 
+    /** From this lag, a version with at most REQUESTED_LAG_PERCENT is requested, so that it is shipped before searches need it. */
+    private static final int REQUESTING_LAG_PERCENT = 65;
+
+    private static final int REQUESTED_LAG_PERCENT = 40;
+
     private record Shipped(Confirmation confirmation, long shippedNanos) {}
 
     private final ServerContext context;
@@ -44,6 +52,7 @@ final class EdgeVersions {
     private @Nullable Confirmation removalConfirmation;
 
     private long requestNanos;
+    private boolean isRequestingShipping;
 
     EdgeVersions(Services gateway) {
         this.gateway = gateway;
@@ -86,7 +95,9 @@ final class EdgeVersions {
     @Nullable
     Confirmation selectVersionSinceRemoval(ReadMode mode) {
         Confirmation confirmation = selectVersion(mode, lastRemovalVersion);
-        return confirmation == null && removalConfirmation != null && isRecent(removalConfirmation, mode)
+        return confirmation == null
+                        && removalConfirmation != null
+                        && isRecent(removalConfirmation, mode, MAX_INITIAL_LAG_PERCENT)
                 ? removalConfirmation
                 : confirmation;
     }
@@ -103,17 +114,38 @@ final class EdgeVersions {
         updateConfirmations();
         for (Shipped candidate : shipped) {
             Confirmation confirmation = candidate.confirmation();
-            if (confirmation.version() >= minVersion && isRecent(confirmation, mode)) {
+            if (confirmation.version() >= minVersion && isRecent(confirmation, mode, MAX_INITIAL_LAG_PERCENT)) {
+                if (!isRequestingShipping
+                        && !isRecent(shipped.getLast().confirmation(), mode, REQUESTING_LAG_PERCENT)) {
+                    requestShipping(mode);
+                }
                 return confirmation;
             }
         }
         return null;
     }
 
-    private boolean isRecent(Confirmation confirmation, ReadMode mode) {
+    /** A read of no nodes makes a replica request its version. */
+    private void requestShipping(ReadMode mode) {
+        unshipped.stream()
+                .filter(confirmation -> isRecent(confirmation, mode, REQUESTED_LAG_PERCENT))
+                .findFirst()
+                .ifPresent(confirmation -> {
+                    isRequestingShipping = true;
+                    gateway.dispatcher()
+                            .callGroup(
+                                    context.serverId() % context.settings().shardCount(),
+                                    new NeighborhoodRequest(
+                                            confirmation.version(), ReadPriority.URGENT, false, Bytes.EMPTY),
+                                    () -> false,
+                                    _ -> isRequestingShipping = false);
+                });
+    }
+
+    /** Returns whether the age of confirmation is below lagPercent of the lag that mode allows. */
+    private boolean isRecent(Confirmation confirmation, ReadMode mode, int lagPercent) {
         return mode instanceof ReadMode.Stale(long maxLagMillis)
-                && context.getNanoTime() - confirmation.sentNanos()
-                        < maxLagMillis * MILLISECOND * MAX_INITIAL_LAG_PERCENT / 100;
+                && context.getNanoTime() - confirmation.sentNanos() < maxLagMillis * MILLISECOND * lagPercent / 100;
     }
 
     /** Returns the stamp of a result at confirmation's version that is complete now, or null if it is too old for mode. */

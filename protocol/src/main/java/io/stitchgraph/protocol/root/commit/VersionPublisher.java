@@ -39,7 +39,7 @@ final class VersionPublisher {
     private final Publisher publisher;
     private final long term;
     private final CoalescingTask shippingTask;
-    private long requestedVersion;
+    private final ShippingRequests shippingRequests;
     private ShippingStatus publishedShipping = ShippingStatus.NONE;
     private StreamMessage.Metadata publishedMetadata = StreamMessage.Metadata.UNKNOWN;
 
@@ -49,10 +49,12 @@ final class VersionPublisher {
         this.publisher = publisher;
         this.term = term;
         shippingTask = new CoalescingTask(context, this::publishShipping);
+        shippingRequests = new ShippingRequests(context, state, this::scheduleShipping);
     }
 
     void close() {
         shippingTask.close();
+        shippingRequests.close();
     }
 
     void announceLeadership() {
@@ -80,16 +82,13 @@ final class VersionPublisher {
         }
     }
 
-    /** Tells the origins that a read waits for the edges of version. */
+    /** Tells the origins, now or later, that a read waits for the edges of version. */
     void requestShipping(long version) {
-        if (version > requestedVersion) {
-            requestedVersion = version;
-            scheduleShipping();
-        }
+        shippingRequests.addRequest(version);
     }
 
     private boolean isShippingAwaited() {
-        return publishedShipping.computeLowestVersion() < requestedVersion;
+        return publishedShipping.computeLowestVersion() < shippingRequests.getAwaitedVersion();
     }
 
     private void scheduleShipping() {
@@ -112,7 +111,7 @@ final class VersionPublisher {
                                 state.getRemovals().lastVersion(),
                                 state.getPeriodVersions(),
                                 state.getRemovals().hasUnfinishedExpiry()),
-                        requestedVersion);
+                        shippingRequests.getGrantedVersion());
     }
 
     /** Sends the metadata after each change, and again long before the copies stop covering the current version. */

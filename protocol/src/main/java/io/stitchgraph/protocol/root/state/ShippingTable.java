@@ -45,6 +45,9 @@ public final class ShippingTable {
         }
     }
 
+    /** The destinations of a payment's edges. */
+    private static final int DESTINATIONS_PER_ENTRY = 4;
+
     private final List<Origin> origins;
 
     /** The lowest limit that any origin states for each destination. */
@@ -76,6 +79,15 @@ public final class ShippingTable {
         return progress.cutIndex() >= origin.shippedIndex()
                 && ((origin.hasUnshippedEntries() && progress.cutIndex() > origin.shippedIndex())
                         || !progress.laggingDestinations().equals(origin.laggingDestinations()));
+    }
+
+    /** Returns about how many shipments a round of all origins would now take. */
+    public long estimateShipmentCount() {
+        return origins.stream()
+                .filter(Origin::hasUnshippedEntries)
+                .mapToLong(origin -> Math.min(
+                        origins.size(), DESTINATIONS_PER_ENTRY * (origin.versionedIndex() - origin.shippedIndex())))
+                .sum();
     }
 
     /** markers are those of the root's version. The status omits the periods whose edges have all been handed over. */

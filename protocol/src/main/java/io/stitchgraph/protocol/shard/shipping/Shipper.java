@@ -42,10 +42,11 @@ final class Shipper {
     /** A longer queue does not wait for the next round. Larger shipments delay the payments that share their entries. */
     private static final int FULL_SHIPMENT_BYTES = 16 << 10;
 
-    // Rounds are spaced by the number of pairs of shards, which bounds the cluster's rate of shipments.
+    // Rounds are spaced by the number of pairs of shards, which bounds the cluster's rate of shipments. From 260 shards
+    // they are spaced by the number of destinations, which bounds the rate of each origin.
     private static final long ROUND_NANOS_PER_PAIR = 30_000;
-    private static final long MIN_ROUND_INTERVAL_NANOS = 100 * MILLISECOND;
-    private static final long MAX_ROUND_INTERVAL_NANOS = 2000 * MILLISECOND;
+    private static final int MAX_ROUNDS_PER_SECOND = 10;
+    private static final long MAX_ROUND_NANOS_PER_DESTINATION = 260 * ROUND_NANOS_PER_PAIR;
     private static final long REQUESTED_ROUND_NANOS_PER_PAIR = 8000;
     private static final long MAX_REQUESTED_ROUND_INTERVAL_NANOS = 500 * MILLISECOND;
 
@@ -115,7 +116,7 @@ final class Shipper {
                 .mapToObj(id -> new Destination(outbox.getLastTrim(id)))
                 .toList();
         limit = computeLimit();
-        roundStartNanos = context.getNanoTime() - MAX_ROUND_INTERVAL_NANOS;
+        roundStartNanos = context.getNanoTime() - computeRegularIntervalNanos();
         roundTask = new CoalescingTask(context, this::advanceRounds);
         progressTask = new CoalescingTask(context, this::sendProgress);
         roundTask.runSoon();
@@ -224,7 +225,14 @@ final class Shipper {
         long pairCount = (long) destinations.size() * destinations.size();
         return isRequested()
                 ? Math.min(pairCount * REQUESTED_ROUND_NANOS_PER_PAIR, MAX_REQUESTED_ROUND_INTERVAL_NANOS)
-                : Math.clamp(pairCount * ROUND_NANOS_PER_PAIR, MIN_ROUND_INTERVAL_NANOS, MAX_ROUND_INTERVAL_NANOS);
+                : computeRegularIntervalNanos();
+    }
+
+    private long computeRegularIntervalNanos() {
+        int shardCount = destinations.size();
+        return Math.max(
+                1000 * MILLISECOND / context.getKnob("shippingRoundsPerSecond", 1, MAX_ROUNDS_PER_SECOND),
+                shardCount * Math.min(shardCount * ROUND_NANOS_PER_PAIR, MAX_ROUND_NANOS_PER_DESTINATION));
     }
 
     private void startRound() {
