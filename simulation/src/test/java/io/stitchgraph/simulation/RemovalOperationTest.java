@@ -54,8 +54,8 @@ class RemovalOperationTest {
     enum Step {
         RESERVE(call -> call instanceof StageRequest.Reserve),
         RULES(call -> call instanceof StageRequest.AppendRules),
-        PAUSE(call -> call instanceof StageRequest.Pause pause && pause.timeoutMillis() > 0),
-        SWITCH(call -> call instanceof StageRequest.SwitchRemoval);
+        PAUSE(ScriptedRemovals::holdsWrites),
+        SWITCH(call -> call instanceof StageRequest.AnySwitch);
 
         @SuppressWarnings("ImmutableEnumChecker") // Each is stateless.
         final Predicate<GroupRequest> isCall;
@@ -140,7 +140,8 @@ class RemovalOperationTest {
         Remover edges = removals.startRemoval(
                 Selection.selectEdges(createStar("other", 4).subList(2, 4)));
         removals.writeBan("other0", true);
-        removals.dropCalls(call -> call instanceof StageRequest.SwitchRemoval request
+        removals.dropCalls(call -> (call instanceof StageRequest.SwitchFenced fenced ? fenced.removal() : call)
+                        instanceof StageRequest.SwitchRemoval request
                 && !request.sharingResults().isEmpty());
         removals.waitForResult(first);
         removals.waitForDrop();
@@ -169,7 +170,8 @@ class RemovalOperationTest {
                 holdRemoval(Selection.selectEdges(List.of(redundant, listsAbsentEdge ? late : redundant)), Step.RULES);
         removals.writeEdges(List.of(late));
 
-        removals.dropCalls(call -> call instanceof StageRequest.Pause && !listsAbsentEdge);
+        removals.dropCalls(call ->
+                (call instanceof StageRequest.Pause || call instanceof StageRequest.SetFence) && !listsAbsentEdge);
 
         assertThat(removals.waitForResult(remover).counts())
                 .containsEntry(REMOVED_EDGE_COUNT, listsAbsentEdge ? 2L : 1L);
@@ -215,7 +217,7 @@ class RemovalOperationTest {
     /** The resent report begins at the shard's cut, so it overlaps the reports that the root holds back. */
     @Test
     void switchesInItsFirstPauseIfAReportAfterHeldReportsIsLost() {
-        startCluster(Planner.LOCAL);
+        startCluster(Planner.LOCAL_PAUSED);
         Remover remover = holdRemoval(HUB, Step.PAUSE);
         long[] pauseStartNanos = {Long.MAX_VALUE};
         Set<Integer> shardIdsWithLostReport = new HashSet<>();
@@ -337,7 +339,7 @@ class RemovalOperationTest {
 
     /** The root and each shard have servers of their own, so every call of the coordinator to the root is a frame. */
     private void startCluster(Planner planner) {
-        removals = new ScriptedRemovals(1, 15, 3, planner.windowEntryCount);
+        removals = ScriptedRemovals.createForPlanner(planner, 15, 3);
         script = removals.script;
         removals.writeEdges(createStar("hub", LEAF_COUNT));
     }

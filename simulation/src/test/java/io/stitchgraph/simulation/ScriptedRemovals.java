@@ -5,13 +5,17 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.OperationService;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
+import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationStatus;
@@ -33,6 +37,8 @@ final class ScriptedRemovals {
     /** The size of the root's window decides how large a removal the local planner takes. */
     enum Planner {
         LOCAL(1 << 14),
+        /** Before the finalization of an upgrade, a local plan takes a pause instead of a fence. */
+        LOCAL_PAUSED(1 << 14),
         FULL(4);
 
         final int windowEntryCount;
@@ -49,9 +55,29 @@ final class ScriptedRemovals {
     private int droppedCount;
 
     ScriptedRemovals(long seed, int serverCount, int shardCount, int windowEntryCount) {
-        script = new ScriptedCluster(seed, serverCount, shardCount, 25, windowEntryCount);
+        this(seed, new ScriptedCluster(seed, serverCount, shardCount, 25, windowEntryCount));
+    }
+
+    private ScriptedRemovals(long seed, ScriptedCluster script) {
+        this.script = script;
         client = script.client;
         caller = new OperationCaller(script.cluster, client, new SplittableRandom(seed));
+    }
+
+    static ScriptedRemovals createForPlanner(Planner planner, int serverCount, int shardCount) {
+        var settings = new ClusterSettings(
+                1, shardCount, GraphCluster.createAddresses(serverCount), planner.windowEntryCount, 8, 4096, 25, 0);
+        Knobs knobs = (name, minValue, defaultValue) ->
+                planner == Planner.LOCAL_PAUSED && name.equals(ClusterVersionRange.FIRST_VERSION_KNOB)
+                        ? minValue
+                        : defaultValue;
+        return new ScriptedRemovals(1, new ScriptedCluster(settings, 0, knobs));
+    }
+
+    /** Returns true for the call from which writes wait: all of them, or those that name fenced keys. */
+    static boolean holdsWrites(GroupRequest call) {
+        return call instanceof StageRequest.SetFence
+                || (call instanceof StageRequest.Pause pause && pause.timeoutMillis() > 0);
     }
 
     static TextEdge createEdge(String source, String target) {

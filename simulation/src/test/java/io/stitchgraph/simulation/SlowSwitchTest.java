@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Removals and loads whose plans or rounds are slow, beside steady writes. The oracle checks every version afterwards. */
 @Tag("slow")
@@ -41,7 +42,13 @@ class SlowSwitchTest {
     private long lastSwitchNanos;
 
     @ParameterizedTest
-    @CsvSource({"LOCAL, 100, 2000", "LOCAL, 260, 4000", "LOCAL, 400, 15000", "FULL, 50, 2000", "FULL, 260, 9000"})
+    @CsvSource({
+        "LOCAL_PAUSED, 100, 2000",
+        "LOCAL_PAUSED, 260, 4000",
+        "LOCAL_PAUSED, 400, 15000",
+        "FULL, 50, 2000",
+        "FULL, 260, 9000"
+    })
     void removesEdgeInOnePauseOnSlowLinks(Planner planner, int roundTripMillis, int maxPauseMillis) {
         startCluster(planner);
         startWrites(roundTripMillis);
@@ -66,17 +73,52 @@ class SlowSwitchTest {
         checkSinglePause(maxPauseMillis);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "reads of edges give up on shipping that takes over 2 s, which ends each attempt",
-            withExceptions = ViolationError.class)
-    void removesEdgeAtRoundTripOf500Millis() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 260})
+    void removesEdgeWithoutPauseOrFailedWrite(int roundTripMillis) {
         startCluster(Planner.LOCAL);
+        startWrites(roundTripMillis);
+
+        Remover remover = removals.startRemoval(Selection.selectEdges(List.of(BRIDGE)));
+        removals.waitForResult(remover);
+        isWriting = false;
+        script.client.waitForAllCalls();
+
+        assertThat(firstPauseNanos).isEqualTo(Long.MAX_VALUE);
+        assertThat(remover.getRecord().attempt().number()).isEqualTo(1);
+        assertThat(writes).allMatch(Call::isSuccessful);
+        assertThat(script.readNode(0, "ring").size()).isEqualTo(21);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void removesEdgeAtRoundTripOf500Millis(Planner planner) {
+        startCluster(planner);
         startWrites(500);
 
-        removals.waitForResult(removals.startRemoval(Selection.selectEdges(List.of(BRIDGE))));
+        Remover remover = removals.startRemoval(Selection.selectEdges(List.of(BRIDGE)));
+        // The full planner's plan alone takes over 80 round trips.
+        script.runFor(Duration.ofSeconds(planner == Planner.FULL ? 60 : 0));
+        removals.waitForResult(remover);
 
         assertThat(script.readNode(0, "ring").size()).isEqualTo(21);
+    }
+
+    /** The upload precedes the slow links, because a call of the simulated loader would time out on them. */
+    @Test
+    void finishesLoadAtRoundTripOf500Millis() {
+        startCluster(Planner.LOCAL);
+        startWrites(0);
+        removals.dropCalls(call -> {
+            if (call instanceof StageRequest.SealEdges) {
+                setRoundTrip(500);
+            }
+            return false;
+        });
+
+        BulkLoader loader = removals.loadEdges(List.of(createEdge("loaded", "hub")));
+
+        assertThat(loader.isDone()).isTrue();
     }
 
     /** The root grants a long pause in parts, so it does not outlast a coordinator that stops renewing it. */
@@ -153,7 +195,7 @@ class SlowSwitchTest {
     }
 
     private void startCluster(Planner planner) {
-        removals = new ScriptedRemovals(1, serverCount, 6, planner.windowEntryCount);
+        removals = ScriptedRemovals.createForPlanner(planner, serverCount, 6);
         script = removals.script;
         removals.writeEdges(createStar("hub", 40));
         removals.writeEdges(createStar("ring", 20));

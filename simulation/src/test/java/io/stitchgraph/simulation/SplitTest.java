@@ -163,9 +163,10 @@ class SplitTest {
         writeEdges(List.of(createEdge("large", "ring"), createEdge("ring", "member")));
         boolean[] isPlanned = {false};
         dropMessages(message -> {
-            boolean isPause = message instanceof CallRequest call && call.groupRequest() instanceof StageRequest.Pause;
-            isPlanned[0] |= isPause;
-            return isPause;
+            boolean isFence =
+                    message instanceof CallRequest call && call.groupRequest() instanceof StageRequest.SetFence;
+            isPlanned[0] |= isFence;
+            return isFence;
         });
         Remover remover = startRemoval(Selection.selectEdges(List.of(createEdge("large", "ring"))));
         script.cluster.waitUntil("the removal is planned", TIMEOUT, () -> isPlanned[0]);

@@ -156,7 +156,7 @@ public final class TrafficMeter {
     }
 
     /** Starts the cluster and preloads it. */
-    private TrafficMeter(Options options) {
+    TrafficMeter(Options options) {
         serverCount = options.serverCount;
         batchNanos = 1000L * options.batchMicros;
         gatewayIds = IntStream.range(0, serverCount).boxed().toList();
@@ -397,7 +397,11 @@ public final class TrafficMeter {
                 nanos.stream().mapToDouble(value -> value / 1e6).sorted().toArray();
         return millis.length == 0
                 ? "absent"
-                : "count %d, p50 %.1f, p99 %.1f ms"
-                        .formatted(millis.length, millis[millis.length / 2], millis[millis.length * 99 / 100]);
+                : "count %d, p50 %.1f, p99 %.1f, max %.1f ms"
+                        .formatted(
+                                millis.length,
+                                millis[millis.length / 2],
+                                millis[millis.length * 99 / 100],
+                                millis[millis.length - 1]);
     }
 }

@@ -18,6 +18,9 @@ public sealed interface StageDelta {
     /** Opens a stage, which owns labelCount sequence numbers of this shard from firstSequence on. */
     record Reserve(int firstSequence, int labelCount) implements StageDelta {}
 
+    /** Replaces the hashes of this shard's keys that the open stage fences. Logged from cluster version 7. */
+    record Fence(List<Long> keyHashes) implements StageDelta {}
+
     /** Discards the open stage. */
     record Drop() implements StageDelta {}
 
@@ -43,10 +46,11 @@ public sealed interface StageDelta {
             return null;
         }
         deltas.skipBytes(1);
-        int kind = deltas.readVarintBelow(FIRST_TAG + 4) - FIRST_TAG;
+        int kind = deltas.readVarintBelow(FIRST_TAG + 5) - FIRST_TAG;
         return switch (kind) {
             case 0 -> new Reserve(deltas.readVarint32(), deltas.readVarint32());
             case 1 -> new Drop();
+            case 4 -> new Fence(deltas.readList(ByteReader::readLong));
             default ->
                 new Activate(
                         deltas.readVarint(),
@@ -63,6 +67,8 @@ public sealed interface StageDelta {
             case Reserve(int firstSequence, int labelCount) ->
                 writer.writeByte(FIRST_TAG).writeVarint(firstSequence).writeVarint(labelCount);
             case Drop() -> writer.writeByte(FIRST_TAG + 1);
+            case Fence(List<Long> keyHashes) ->
+                writer.writeByte(FIRST_TAG + 4).writeList(keyHashes, (hash, out) -> out.writeLong(hash));
             case Activate(
                     long stageId,
                     long operationId,

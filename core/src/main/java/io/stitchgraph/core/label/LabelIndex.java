@@ -202,6 +202,14 @@ public final class LabelIndex {
         return stage;
     }
 
+    /** Returns true if the key at index of batch has a hash that is fenced at the applied version. */
+    public boolean isFenced(NodeBatch batch, int index) {
+        return !stage.getFencedHashes().isEmpty()
+                && stage.getFencedHashes()
+                        .contains(partitioner.hashKey(
+                                batch.getKeyArray(), batch.getKeyOffset(index), batch.getKeyLength(index)));
+    }
+
     /**
      * Applies this shard's deltas of a version that is greater than all applied so far. After an exception the index
      * must be discarded.

@@ -12,6 +12,8 @@ import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -47,6 +49,7 @@ public final class LabelStage {
     private final List<Activation> activations = new ArrayList<>();
     private StageDelta.Reserve reservation = new StageDelta.Reserve(1, 0);
     private @Nullable DeferredRecords deferred;
+    private LongSet fencedHashes = LongSet.of();
     private long stageId = NO_STAGE;
     private int chunkCount;
     private boolean hasHiddenChunks;
@@ -81,6 +84,11 @@ public final class LabelStage {
     /** Returns the number of the open stage's chunks that have been applied. */
     public int getChunkCount() {
         return chunkCount;
+    }
+
+    /** Returns the hashes of the keys that no write may name while the stage is open. */
+    LongSet getFencedHashes() {
+        return fencedHashes;
     }
 
     /** Returns the last activation up to the index's base, and every later one, oldest first. */
@@ -166,6 +174,7 @@ public final class LabelStage {
                 forest.reserveHomeLabels(reserve.firstSequence(), reserve.labelCount());
                 summaries.reserveLabels(reserve.firstSequence(), reserve.labelCount());
             }
+            case StageDelta.Fence fence -> fencedHashes = new LongOpenHashSet(fence.keyHashes());
             case StageDelta.Drop _ -> dropStage();
             case StageDelta.Activate activate -> {
                 boolean isDone = false;
@@ -228,6 +237,7 @@ public final class LabelStage {
         stageId = NO_STAGE;
         chunkCount = 0;
         deferred = null;
+        fencedHashes = LongSet.of();
         hasHiddenChunks = false;
         split.clear();
         isActivating = false;

@@ -60,12 +60,38 @@ final class ChangeResolver {
         if (entry == Window.NO_ENTRY) {
             return reported;
         }
-        var body = new ByteWriter();
-        window.copyBody(entry, body);
-        var reader = new ByteReader(body.toByteArray());
+        ByteReader reader = readBody(entry);
         return reader.readVarint() == Labels.NONE
                 ? new HeavyUpdate(label, reader.readVarint(), reader.readVarint())
                 : null;
+    }
+
+    /** See {@link Stitcher#resolveComponent}. */
+    @Nullable
+    HeavyUpdate resolveComponent(HeavyUpdate reported, long readVersion) {
+        for (long label = reported.label(); ; ) {
+            HeavyComponent heavy = state.heavyComponents.get(label);
+            if (heavy != null) {
+                return heavy.decodeTotals();
+            }
+            long entry = window.findLabel(label, Window.hashLabel(label));
+            if (entry == Window.NO_ENTRY) {
+                // A label that has absorbed another has an entry that is at least as new, so label is the reported one.
+                return readVersion >= window.getFloor() ? reported : null;
+            }
+            ByteReader reader = readBody(entry);
+            long absorbingLabel = reader.readVarint();
+            if (absorbingLabel == Labels.NONE) {
+                return new HeavyUpdate(label, reader.readVarint(), reader.readVarint());
+            }
+            label = absorbingLabel;
+        }
+    }
+
+    private ByteReader readBody(long entry) {
+        var body = new ByteWriter();
+        window.copyBody(entry, body);
+        return new ByteReader(body.toByteArray());
     }
 
     /** Keys and labels alternate unpredictably, so each kind is selected without a branch and has a loop of its own. */

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root's deterministic merge step: turns each version's {@code GraphChanges} into deltas for the shards' {@code
@@ -116,6 +117,14 @@ public final class Stitcher {
      */
     public boolean proveNoNewKey(long afterVersion, Predicate<byte[]> condition) {
         return state.window.proveNoNewKey(afterVersion, state.version, condition);
+    }
+
+    /**
+     * Returns the label and the totals that the component which was reported at readVersion has now, or null if readVersion is below the
+     * window floor and the component's fate is unknown.
+     */
+    public @Nullable HeavyUpdate resolveComponent(HeavyUpdate reported, long readVersion) {
+        return resolver.resolveComponent(reported, readVersion);
     }
 
     /** Returns true if each home shard has that many unused sequence numbers, and as many again for later writes. */

@@ -47,6 +47,10 @@ public final class OperationLeader {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(OperationLeader.class);
     private static final long MAX_COORDINATOR_SILENCE_NANOS = 5000 * MILLISECOND;
+
+    /** Times the attempt's number. With the period of the supervision, a first attempt's fence ends within 2 s of its coordinator. */
+    private static final long MAX_FENCED_SILENCE_NANOS = 1500 * MILLISECOND;
+
     private static final long RETRY_PAUSE_NANOS = 250 * MILLISECOND;
     private static final long MAX_RETRY_PAUSE_NANOS = 5000 * MILLISECOND;
     private static final long MAX_CLOCK_STEP_NANOS = 2000 * MILLISECOND;
@@ -227,8 +231,8 @@ public final class OperationLeader {
         getActivity(record).progress = progress;
     }
 
-    /** Called about twice a second, and after each change of the table. */
-    public void superviseOperations() {
+    /** Called about twice a second, and after each change of the table. hasFence is true while a stage fences keys. */
+    public void superviseOperations(boolean hasFence) {
         List<OperationRecord> unfinished = table.get().records().stream()
                 .filter(record -> !record.isEnded())
                 .toList();
@@ -244,7 +248,7 @@ public final class OperationLeader {
         for (OperationRecord record : unfinished) {
             OperationChange change = record.state() == State.UPLOADING
                     ? superviseUpload(record)
-                    : superviseAttempt(record, isJobAssigned);
+                    : superviseAttempt(record, isJobAssigned, hasFence);
             if (change != null) {
                 LOGGER.info("{} {}: {}", record.getKind(), record.formatPublicId(), change);
                 logChange(null, change, change);
@@ -288,7 +292,8 @@ public final class OperationLeader {
         return refusal == null ? null : new OperationChange.Fail(load.id(), refusal);
     }
 
-    private @Nullable OperationChange superviseAttempt(OperationRecord record, boolean isJobAssigned) {
+    private @Nullable OperationChange superviseAttempt(
+            OperationRecord record, boolean isJobAssigned, boolean hasFence) {
         if (record.getKind() == OperationKind.RETENTION) {
             return null; // It has no job.
         }
@@ -299,6 +304,10 @@ public final class OperationLeader {
             long ageNanos = progress == null ? 0 : progress.elapsedMillis() * MILLISECOND;
             long timeoutNanos = context.getTimeouts().extendTimeout(MAX_COORDINATOR_SILENCE_NANOS)
                     + JobTimeouts.computeExtensionNanos(ageNanos);
+            if (hasFence) {
+                timeoutNanos = Math.min(
+                        timeoutNanos, context.getTimeouts().extendTimeout(attempt.number() * MAX_FENCED_SILENCE_NANOS));
+            }
             return silentNanos <= timeoutNanos
                     ? null
                     : new OperationChange.Retry(

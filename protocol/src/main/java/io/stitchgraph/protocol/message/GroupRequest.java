@@ -43,6 +43,9 @@ public sealed interface GroupRequest extends Message
         /** The same for a summary, in place of its first boolean. */
         public static final int EXPIRED_SUMMARY = 2;
 
+        /** Precedes the latest result for a key that a removal has fenced. It would otherwise mean absent with a summary. */
+        public static final int FENCED_NODE = 2;
+
         static Lookup decode(ByteReader reader) {
             return new Lookup(reader.readBoolean(), reader.readBoolean(), reader.readVarint(), Bytes.decode(reader));
         }

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.message;
 
+import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
@@ -299,6 +300,72 @@ public sealed interface StageRequest extends GroupRequest {
             blocks.encode(writer);
             writer.writeList(
                     inlineChunks, (chunks, list) -> list.writeList(chunks, (chunk, out) -> out.writeBytes(chunk)));
+        }
+    }
+
+    /**
+     * Replaces the fence of an open stage in a new version, unless it has had one with this number or a higher one. Sent from cluster version 7.
+     *
+     * @param keyHashes for each shard, the hashes of its fenced keys
+     */
+    record SetFence(long stageId, int number, List<List<Long>> keyHashes) implements ForRoot {
+        static SetFence decode(ByteReader reader) {
+            return new SetFence(
+                    reader.readVarint(),
+                    reader.readVarint32(),
+                    reader.readList(in -> in.readList(ByteReader::readLong)));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(stageId)
+                    .writeVarint(number)
+                    .writeList(keyHashes, (hashes, list) -> list.writeList(hashes, (hash, out) -> out.writeLong(hash)));
+        }
+    }
+
+    /** Expires each later report with a lookup from before the stage's fence. The response has a version after which no write names a fenced key. */
+    record EnforceFence(long stageId) implements ForRoot {
+        static EnforceFence decode(ByteReader reader) {
+            return new EnforceFence(reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(stageId);
+        }
+    }
+
+    /**
+     * The switch of a removal whose fence with fenceNumber is enforced. It can follow any version. The response's value is {@link Switch#MOVED} if
+     * the totals of decrements are too old for the root's window.
+     *
+     * @param removal lacks the changes to the live labels. Its version is the one at which decrements were read.
+     */
+    record SwitchFenced(SwitchRemoval removal, int fenceNumber, List<Decrement> decrements) implements AnySwitch {
+        /** A live component, and the nodes and bans that leave it. */
+        public record Decrement(HeavyUpdate component, long nodeCount, long bannedCount) {}
+
+        static SwitchFenced decode(ByteReader reader) {
+            return new SwitchFenced(
+                    SwitchRemoval.decode(reader),
+                    reader.readVarint32(),
+                    reader.readList(
+                            in -> new Decrement(StreamMessage.decodeComponent(in), in.readVarint(), in.readVarint())));
+        }
+
+        @Override
+        public Switch labels() {
+            return removal.labels();
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            removal.encode(writer);
+            writer.writeVarint(fenceNumber).writeList(decrements, (decrement, out) -> {
+                StreamMessage.encodeComponent(decrement.component(), out);
+                out.writeVarint(decrement.nodeCount()).writeVarint(decrement.bannedCount());
+            });
         }
     }
 

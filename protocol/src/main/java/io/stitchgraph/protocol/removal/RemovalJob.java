@@ -3,10 +3,10 @@ package io.stitchgraph.protocol.removal;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.core.BanDecision;
-import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.RemovalRequest;
 import io.stitchgraph.protocol.block.BlockChange;
 import io.stitchgraph.protocol.block.BlockList;
@@ -33,11 +33,8 @@ import io.stitchgraph.protocol.staging.StagingAttempt;
 import io.stitchgraph.protocol.staging.StagingAttempt.Phase;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.RemovalRule;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,12 +149,16 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
 
     @Override
     public void runRound(long version, Consumer<int[]> next) {
+        checkMembers(() -> requireNonNull(planner)
+                .runRound(requireNonNull(reservation), version, List.of(), round -> next.accept(round.chunkCounts())));
+    }
+
+    /** Runs next unless one of the operations has ended. */
+    void checkMembers(Runnable next) {
         OperationTable operations = context.view().getOperations();
         if (members.stream()
                 .allMatch(member -> operations.getFate(member.operationId()) == OperationTable.Fate.UNDECIDED)) {
-            requireNonNull(planner)
-                    .runRound(
-                            requireNonNull(reservation), version, List.of(), round -> next.accept(round.chunkCounts()));
+            next.run();
         } else {
             listener.retry("a removal that was to share its version has been cancelled");
         }
@@ -212,7 +213,13 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
             };
             startPlanner(
                     new LocalRemoval(
-                            context, gateway, removals, record.attempt().number(), onTooLarge, listener::retry),
+                            context,
+                            gateway,
+                            attempt,
+                            removals,
+                            record.attempt().number(),
+                            onTooLarge,
+                            listener::retry),
                     version,
                     removals);
         } else {
@@ -238,15 +245,16 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
                     edgeCounts ->
                             listener.complete(new OperationResult(version, createCounts(edgeCounts[0]), List.of())));
         } else {
-            planner.planRemoval(
-                    version,
-                    labelCounts ->
-                            attempt.reserveLabels(labelCounts, reserved -> stageRemoval(reserved, version, removals)));
+            long startNanos = context.getNanoTime();
+            planner.planRemoval(version, labelCounts -> {
+                long planNanos = context.getNanoTime() - startNanos;
+                attempt.reserveLabels(labelCounts, reserved -> stageRemoval(reserved, version, planNanos, removals));
+            });
         }
     }
 
-    /** A local plan is short, and each of its rounds reads the same nodes again. So it is staged as it is, and the next round can be the paused one. */
-    private void stageRemoval(StageCalls.Reservation reserved, long plannedVersion, RemovalSet removals) {
+    private void stageRemoval(
+            StageCalls.Reservation reserved, long plannedVersion, long planNanos, RemovalSet removals) {
         reservation = reserved;
         var append = new StageRequest.AppendRules(
                 reserved.stageId(), Bytes.wrap(new ByteWriter().writeList(removals.rules(), RemovalRule::encode)));
@@ -256,40 +264,32 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
                 next);
         if (!(planner instanceof LocalRemoval local)) {
             appendRules.accept(() -> attempt.catchUp(this));
-            return;
-        }
-        Runnable finishPart = joinTwoParts(() -> switchLocalPlan(removals, requireNonNull(lastRound)));
-        appendRules.accept(finishPart);
-        local.runRound(reserved, plannedVersion, List.of(), round -> {
-            lastRound = round;
-            attempt.awaitChunks(round.chunkCounts(), finishPart);
-        });
-    }
-
-    /**
-     * If every listed edge exists and their removal splits nothing, no write can change that, or the count. Such a removal needs neither
-     * records nor a pause.
-     */
-    private void switchLocalPlan(RemovalSet removals, RemovalPlanner.Round round) {
-        boolean isFinal = removals.listNodes().isEmpty()
-                && !removals.removesIsolatedNodes()
-                && round.changes().componentCountChange() == 0
-                && Arrays.stream(round.chunkCounts()).allMatch(count -> count == 0)
-                && Arrays.stream(round.edgeCounts()).sum() == removals.countDistinctEdges();
-        if (isFinal) {
-            var unchanged = new RemovalPlanner.Round(
-                    round.chunkCounts(),
-                    new StitcherSwitch(LongList.of(), List.of(), 0, 0, /* isComplete= */ true),
-                    round.edgeCounts(),
-                    Collections.nCopies(round.chunkCounts().length, List.of()));
-            attempt.switchLabels(createSwitch(StageRequest.Switch.ANY_VERSION, unchanged), this);
+        } else if (local.listDependencyKeys().isEmpty()) {
+            // Every listed edge exists and their removal splits nothing. No write can change that, or the count.
+            appendRules.accept(() -> local.stageParts(
+                    reserved,
+                    round -> attempt.switchLabels(createSwitch(StageRequest.Switch.ANY_VERSION, round), this)));
+        } else if (context.view().getClusterVersion() >= ClusterVersionRange.RELEASE_070) {
+            long startNanos = context.getNanoTime();
+            appendRules.accept(() -> new FencedSwitch(
+                            this,
+                            attempt,
+                            attempt.createFence(planNanos, context.getNanoTime() - startNanos),
+                            local,
+                            reserved)
+                    .widenFence());
         } else {
-            attempt.switchStagedPlan(this);
+            // Each round reads the same nodes again. So the plan is staged as it is, and the next round can be the
+            // paused one.
+            Runnable finishPart = joinTwoParts(() -> attempt.switchStagedPlan(this));
+            appendRules.accept(finishPart);
+            local.runRound(
+                    reserved, plannedVersion, List.of(), round -> attempt.awaitChunks(round.chunkCounts(), finishPart));
         }
     }
 
     /** Returns a task whose second run runs next. */
-    private static Runnable joinTwoParts(Runnable next) {
+    static Runnable joinTwoParts(Runnable next) {
         int[] pendingCount = {2};
         return () -> {
             if (--pendingCount[0] == 0) {
@@ -299,7 +299,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
     }
 
     /** Runs next unless a listed node has a ban request from after its removal's request, up to version. */
-    private void checkBans(long version, Runnable next) {
+    void checkBans(long version, Runnable next) {
         Map<Integer, List<byte[]>> keysByShard = context.partitioner()
                 .groupByShard(members.stream()
                         .flatMap(member -> member.listNodes().stream())
@@ -364,7 +364,7 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
         return counts;
     }
 
-    private StageRequest.SwitchRemoval createSwitch(long version, RemovalPlanner.Round round) {
+    StageRequest.SwitchRemoval createSwitch(long version, RemovalPlanner.Round round) {
         Map<String, Long> ownCounts = createCounts(round.edgeCounts()[0]);
         if (members.size() == 1) {
             ownCounts.put(RemovalRequest.REMOVED_NODE_COUNT, -round.changes().nodeCountChange());

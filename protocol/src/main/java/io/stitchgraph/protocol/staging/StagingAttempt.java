@@ -62,6 +62,8 @@ public final class StagingAttempt {
                 0.95);
         static final Phase RECOVERING = new Phase("waiting after an aborted pause of the writes", 0.95, 0.95);
         static final Phase SWITCHING = new Phase("switching", 0.99, 0.99);
+        static final Phase SWITCHING_FENCED =
+                new Phase("switching, while writes to the affected nodes wait", 0.99, 0.99);
         static final Phase SWITCHING_SLOWLY = new Phase(
                 "switching, with writes paused for over %d ms".formatted(SwitchPolicy.NORMAL_TIMEOUT_MILLIS),
                 0.99,
@@ -91,6 +93,7 @@ public final class StagingAttempt {
     private long reservationStartNanos;
     private long stageId;
     private @Nullable WritePause pause;
+    private @Nullable String waitReason;
     private boolean isPausedRoundRunning;
     private boolean isClosed;
 
@@ -147,6 +150,11 @@ public final class StagingAttempt {
             phase = newPhase;
             listener.reportProgress(phase.description(), phase.startFraction());
         }
+    }
+
+    /** Adds reason to the phase that the operation shows, until the next call. */
+    public void setWaitReason(@Nullable String reason) {
+        waitReason = reason;
     }
 
     /** Ends the attempt or the operation. The next attempts avoid suspectIds. */
@@ -249,15 +257,36 @@ public final class StagingAttempt {
         }
     }
 
+    /** Must follow {@link #reserveLabels}. The parameters are those of the constructor of {@link KeyFence}. */
+    public KeyFence createFence(long planNanos, long appendNanos) {
+        enterPhase(Phase.SWITCHING_FENCED);
+        return new KeyFence(context, calls, this, stageId, record.attempt().number(), planNanos, appendNanos);
+    }
+
+    /** Ends the attempt, whose stage takes its fence with it. */
+    void abortSwitch(String reason) {
+        context.addCount(Counter.ABORTED_SWITCHES, 1);
+        listener.retry(reason);
+    }
+
     /** Sends request. If it has no effect, it continues with {@link #catchUp}. */
     public void switchLabels(StageRequest.AnySwitch request, Rounds rounds) {
+        long roundNanos = pause == null ? 0 : pause.getElapsedNanos();
+        sendSwitch(request, () -> {
+            context.addCount(Counter.ABORTED_SWITCHES, 1);
+            enterPhase(Phase.RECOVERING);
+            runLater(policy.recordAbort(roundNanos), () -> catchUp(rounds));
+        });
+    }
+
+    /** Runs onRefused if request has no effect. */
+    public void sendSwitch(StageRequest.AnySwitch request, Runnable onRefused) {
         if (!fitsLogEntry(request.labels().changes())) {
             listener.fail(
                     "the operation changes too many components of heavyThreshold=%d nodes or more for one version; split it into several"
                             .formatted(context.settings().heavyThreshold()));
             return;
         }
-        long roundNanos = pause == null ? 0 : pause.getElapsedNanos();
         if (pause != null) {
             pause.stopRenewing();
         }
@@ -265,9 +294,7 @@ public final class StagingAttempt {
         calls.switchLabels(request, this::isClosed, createCallback(newVersion -> {
             pause = null;
             if (newVersion.isEmpty()) {
-                context.addCount(Counter.ABORTED_SWITCHES, 1);
-                enterPhase(Phase.RECOVERING);
-                runLater(policy.recordAbort(roundNanos), () -> catchUp(rounds));
+                onRefused.run();
             }
         }));
     }
@@ -315,7 +342,7 @@ public final class StagingAttempt {
 
     private void reportProgress() {
         listener.reportProgress(
-                phase.description(),
+                waitReason == null ? phase.description() : phase.description() + ", but " + waitReason,
                 phase.startFraction() + phaseProgress.getAsDouble() * (phase.endFraction() - phase.startFraction()));
         progressTask.runWithin(PROGRESS_PERIOD_NANOS);
     }
@@ -328,7 +355,7 @@ public final class StagingAttempt {
         };
     }
 
-    private void runLater(long delayNanos, Runnable task) {
+    void runLater(long delayNanos, Runnable task) {
         context.platform().loop().schedule(delayNanos, () -> {
             if (!isClosed) {
                 task.run();

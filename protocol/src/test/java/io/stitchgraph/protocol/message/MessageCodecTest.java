@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.VersionTime;
+import io.stitchgraph.protocol.block.BlockChange;
 import io.stitchgraph.protocol.metadata.ClockOffsets;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.RecoveryEpochs;
@@ -242,6 +243,17 @@ class MessageCodecTest {
             new StageRequest.Reserve(1, 2, 4, new int[] {3}),
             new StageRequest.Pause(1, 2),
             new StageRequest.Resume(1),
+            new StageRequest.SetFence(1, 2, List.of(List.of(), List.of(-3L, 4L))),
+            new StageRequest.EnforceFence(1),
+            new StageRequest.SwitchFenced(
+                    new StageRequest.SwitchRemoval(
+                            new StageRequest.Switch(
+                                    1, 2, new int[] {3}, new StitcherSwitch(LongList.of(), List.of(), -4, 0), Map.of()),
+                            List.of(),
+                            BlockChange.NONE,
+                            List.of(List.of(new byte[] {5}))),
+                    6,
+                    List.of(new StageRequest.SwitchFenced.Decrement(new HeavyUpdate(7, 9, 2), 4, 1))),
             new RootCommand.ChangeStage(new StageRequest.DropStage()),
             new StageRequest.Switch(
                     1,

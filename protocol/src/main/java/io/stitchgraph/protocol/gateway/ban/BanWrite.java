@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.api.ImportState;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.Blocks;
+import io.stitchgraph.protocol.gateway.lookup.FencedKeys;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.Services;
 import io.stitchgraph.protocol.gateway.read.VersionCheck;
@@ -153,6 +154,7 @@ public final class BanWrite extends Request<BanResult> {
         private long firstResolvedVersion = WriteBatch.NO_LOOKUPS;
         private long resolvedVersion;
         private int pendingKeyCount;
+        private boolean hasFencedKey;
 
         Part(int shardId) {
             this.shardId = shardId;
@@ -181,6 +183,7 @@ public final class BanWrite extends Request<BanResult> {
             resolvedTargets = new BanGroupRequest.Target[shardKeys.size()];
             resolvedVersion = WriteBatch.NO_LOOKUPS;
             pendingKeyCount = shardKeys.size();
+            hasFencedKey = false;
             if (shardKeys.isEmpty()) {
                 sendAttempt(List.of(), BanGroupRequest.NO_TICKET);
             }
@@ -190,6 +193,11 @@ public final class BanWrite extends Request<BanResult> {
         @Override
         public Request<?> getRequest() {
             return BanWrite.this;
+        }
+
+        @Override
+        public void handleFencedKey() {
+            hasFencedKey = true;
         }
 
         @Override
@@ -210,7 +218,13 @@ public final class BanWrite extends Request<BanResult> {
             var change = new ByteWriter(32 + key.length);
             GraphChanges.writeBanChange(change, new Endpoint(key, labels[index], summary), banned);
             resolvedTargets[index] = new BanGroupRequest.Target(key, change.toByteArray());
-            if (--pendingKeyCount == 0) {
+            if (--pendingKeyCount > 0) {
+                return;
+            }
+            if (hasFencedKey) {
+                FencedKeys.scheduleLookup(
+                        services.context(), BanWrite.this, () -> resolveKeys(shardKeys, at.version()));
+            } else {
                 firstResolvedVersion = Math.min(firstResolvedVersion, resolvedVersion);
                 WriteFence.runIfAdmitted(
                         services,

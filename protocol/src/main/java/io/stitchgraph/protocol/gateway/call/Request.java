@@ -51,6 +51,10 @@ public abstract class Request<T> {
         newChild.start();
     }
 
+    public final long computeElapsedNanos(long nowNanos) {
+        return nowNanos - startNanos;
+    }
+
     public final long computeRemainingNanos(long nowNanos) {
         return startNanos + timeoutNanos - nowNanos;
     }

@@ -34,6 +34,9 @@ public final class Lookups {
             return 0;
         }
 
+        /** Precedes handleNode in a lookup of the latest version if the key is fenced. A write must then not use the result. */
+        default void handleFencedKey() {}
+
         /** May precede handleNode, with the summary of the node's component at the same version. */
         default void handleEarlySummary(int index, long label, Summary summary, long version) {}
 
@@ -98,6 +101,10 @@ public final class Lookups {
                     }
                 } else {
                     long node = reader.readVarint();
+                    if (node == GroupRequest.Lookup.FENCED_NODE) {
+                        listener.handleFencedKey();
+                        node = reader.readVarint();
+                    }
                     if (node == GroupRequest.Lookup.EXPIRED_NODE) {
                         listener.getRequest().fail(ErrorCode.VERSION_EXPIRED, Request.EXPIRED_MESSAGE);
                         continue;

@@ -166,6 +166,12 @@ public final class StageCalls {
         });
     }
 
+    /** Takes a {@link StageRequest.SetFence} or a {@link StageRequest.EnforceFence}, and passes the newest version after its entry. */
+    public void changeFence(StageRequest.ForRoot request, BooleanSupplier isCancelled, Callback<Long> callback) {
+        callLeader(
+                Placement.ROOT, request, isCancelled, callback, response -> callback.handleSuccess(response.value()));
+    }
+
     /** Ends a pause early, if the call arrives. */
     public void resumeReports(long stageId) {
         dispatcher.startCall(

@@ -11,6 +11,7 @@ import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.call.StepTimer;
+import io.stitchgraph.protocol.gateway.lookup.FencedKeys;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.read.NodeReader;
 import io.stitchgraph.protocol.gateway.read.Services;
@@ -122,6 +123,10 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
     @Override
     public boolean handleResolved() {
         Resolution round = getResolution();
+        if (round.hasFencedKey()) {
+            FencedKeys.scheduleLookup(services.context(), this, () -> resolveEdges(round.getEdges()));
+            return false;
+        }
         if (round.createsBlockedNode()) {
             BlockedEdgeWrite.continueWrite(
                     services,

@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.gateway.call.Call;
 import io.stitchgraph.protocol.gateway.call.Request;
 import io.stitchgraph.protocol.gateway.lookup.Blocks;
+import io.stitchgraph.protocol.gateway.lookup.FencedKeys;
 import io.stitchgraph.protocol.gateway.lookup.Lookups;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
 import io.stitchgraph.protocol.gateway.read.Services;
@@ -105,6 +106,7 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
         private final ByteWriter changes = new ByteWriter();
         private long resolvedVersion = WriteBatch.NO_LOOKUPS;
         private int resolvedCount;
+        private boolean hasFencedKey;
 
         Part(int shardId, List<byte[]> shardKeys) {
             this.shardId = shardId;
@@ -123,6 +125,11 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
         }
 
         @Override
+        public void handleFencedKey() {
+            hasFencedKey = true;
+        }
+
+        @Override
         public void handleNode(int index, long label, boolean banned, long readVersion) {
             version = Math.max(version, readVersion);
             if (label == Labels.NONE) {
@@ -132,7 +139,13 @@ final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
             } else {
                 firstVersion = Math.min(firstVersion, readVersion);
             }
-            if (++resolvedCount == shardKeys.size()) {
+            if (++resolvedCount < shardKeys.size()) {
+                return;
+            }
+            if (hasFencedKey) {
+                FencedKeys.scheduleLookup(
+                        services.context(), NodeWrite.this, () -> startPart(shardId, shardKeys, readVersion));
+            } else {
                 WriteFence.runIfAdmitted(services, NodeWrite.this, () -> appendChanges(readVersion));
             }
         }

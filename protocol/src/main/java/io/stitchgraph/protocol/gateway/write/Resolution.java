@@ -71,6 +71,7 @@ final class Resolution implements Lookups.Listener {
     private int firstOwner = WriteKeys.NO_KEY;
     private boolean requestsSourceSummary;
     private boolean isDiscarded;
+    private boolean hasFencedKey;
     private int pendingLabelCount;
     private int pendingSummaryCount;
     private int pendingRequiredCount;
@@ -98,6 +99,10 @@ final class Resolution implements Lookups.Listener {
     /** Returns the number of edges that may merge components, once they are resolved. */
     int getPairCount() {
         return pairCount;
+    }
+
+    boolean hasFencedKey() {
+        return hasFencedKey;
     }
 
     /** Makes the lookup of key return its summary too, if that needs no further call. It must precede start. */
@@ -212,6 +217,11 @@ final class Resolution implements Lookups.Listener {
         return facts[FIELD_COUNT * key]
                 + keys.getKey(key)
                 + (request.isDone() ? 0 : edges.getArray()[edges.getOffset(0)]);
+    }
+
+    @Override
+    public void handleFencedKey() {
+        hasFencedKey = true;
     }
 
     @Override

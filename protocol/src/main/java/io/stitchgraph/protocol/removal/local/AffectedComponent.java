@@ -24,8 +24,8 @@ final class AffectedComponent {
 
     long bannedCount;
 
-    /** The totals of the nodes that leave it. */
-    long removedCount;
+    /** The nodes that leave it. */
+    final List<byte[]> lostKeys = new ArrayList<>();
 
     long removedBannedCount;
 
@@ -79,7 +79,7 @@ final class AffectedComponent {
     private boolean hasLargerClosedPart() {
         var sizes =
                 parts.stream().filter(Part::isClosed).mapToInt(Part::getSize).summaryStatistics();
-        return sizes.getMax() > size - removedCount - sizes.getSum();
+        return sizes.getMax() > size - lostKeys.size() - sizes.getSum();
     }
 
     private static void takeNodes(Part part, int maxCount, List<Node> reads) {

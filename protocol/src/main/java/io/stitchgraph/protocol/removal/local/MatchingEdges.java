@@ -68,6 +68,11 @@ final class MatchingEdges {
         return nodeRules.keySet().stream().map(ByteBuffer::array).toList();
     }
 
+    /** Returns the listed edges that the last {@link #findEnds} has not found. */
+    List<Edge> listAbsentEdges() {
+        return List.copyOf(absentEdges.values());
+    }
+
     boolean isMatch(Edge edge) {
         return isListedNode(edge.source()) || isListedNode(edge.target()) || edgeRules.containsKey(new EdgeKey(edge));
     }
@@ -91,7 +96,7 @@ final class MatchingEdges {
     void findEnds(GraphReader reader, long maxCount, PendingCalls pending, Consumer<byte[]> consumer) {
         nodeEdgeCount = 0;
         Arrays.fill(nodeEdgeCounts, 0);
-        for (Edge edge : List.copyOf(absentEdges.values())) {
+        for (Edge edge : listAbsentEdges()) {
             byte[] position = Neighborhood.createPosition(edge, partitioner);
             reader.readNeighborhood(
                     edge.source(),

@@ -7,12 +7,15 @@ import io.stitchgraph.protocol.removal.local.KnownGraph.Node;
 import io.stitchgraph.protocol.removal.local.KnownGraph.Part;
 import io.stitchgraph.storage.edge.NeighborEntry;
 import io.stitchgraph.storage.edge.Neighborhood;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +122,7 @@ final class SplitSearch {
 
         private void removeNode(AffectedComponent component, byte[] key, boolean isBanned) {
             removedKeys.add(key);
-            component.removedCount++;
+            component.lostKeys.add(key);
             component.removedBannedCount += isBanned ? 1 : 0;
         }
 
@@ -207,7 +210,7 @@ final class SplitSearch {
             long[] bannedCount = {part.isFirstMemberBanned ? 1 : 0};
             Consumer<Long> addPart = pending.addCall(count -> {
                 detachedParts.add(new SplitPlan.DetachedPart(keys, count));
-                component.removedCount += keys.size();
+                component.lostKeys.addAll(keys);
                 component.removedBannedCount += count;
             });
             PendingCalls.runStep(
@@ -225,11 +228,28 @@ final class SplitSearch {
             List<SplitPlan.Remainder> remainders = components.values().stream()
                     .map(component -> new SplitPlan.Remainder(
                             component.label,
-                            component.size - component.removedCount,
+                            component.size - component.lostKeys.size(),
                             component.bannedCount - component.removedBannedCount,
-                            component.keptKeys))
+                            component.keptKeys,
+                            component.lostKeys,
+                            component.removedBannedCount))
                     .toList();
-            callback.accept(new SplitPlan(removedKeys, detachedParts, remainders));
+            callback.accept(new SplitPlan(removedKeys, detachedParts, remainders, listDependencyKeys()));
+        }
+
+        /** A part that keeps its label can only grow, unless it is an isolated node that stays for its ban. */
+        private List<byte[]> listDependencyKeys() {
+            Set<ByteBuffer> keys = new LinkedHashSet<>();
+            Consumer<byte[]> addKey = key -> keys.add(ByteBuffer.wrap(key));
+            matches.listNodes().forEach(addKey);
+            components.values().forEach(component -> component.lostKeys.forEach(addKey));
+            graph.listParts().stream()
+                    .filter(part -> removesIsolatedNodes && !part.hasEdge)
+                    .forEach(part -> part.listKeys().forEach(addKey));
+            matches.listAbsentEdges().stream()
+                    .filter(edge -> !keys.contains(ByteBuffer.wrap(edge.target())))
+                    .forEach(edge -> addKey.accept(edge.source()));
+            return keys.stream().map(ByteBuffer::array).toList();
         }
     }
 }

@@ -1,10 +1,8 @@
 package io.stitchgraph.protocol.removal.plan;
 
-import io.stitchgraph.core.Edge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.edge.RemovalRule;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,21 +18,6 @@ public record RemovalSet(List<RemovalRule> rules, boolean removesIsolatedNodes) 
 
     public void encode(ByteWriter writer) {
         writer.writeList(rules, RemovalRule::encode).writeBoolean(removesIsolatedNodes);
-    }
-
-    /** The result may have duplicates. */
-    public List<Edge> listEdges() {
-        return rules.stream()
-                .flatMap(rule -> rule instanceof RemovalRule.Edges(List<Edge> edges) ? edges.stream() : Stream.empty())
-                .toList();
-    }
-
-    public long countDistinctEdges() {
-        return listEdges().stream()
-                .map(edge -> List.of(
-                        ByteBuffer.wrap(edge.source()), ByteBuffer.wrap(edge.target()), ByteBuffer.wrap(edge.type())))
-                .distinct()
-                .count();
     }
 
     /** The result may have duplicates. */

@@ -301,7 +301,7 @@ public final class RootLeader {
             appender.requestEntry();
         }
         retentions.superviseRetentions();
-        operations.superviseOperations();
+        operations.superviseOperations(state.getStage().fence().hasKeys());
         expiries.startDueWork(imports.isIdle());
         retentionScheduler.startDueRetention();
         maintenance.runAligned(MAINTENANCE_NANOS);

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Logs the calls that reserve labels, pause and switch, for one {@link RootLeader}, and holds back the reports during a
+ * Logs the calls that reserve labels, fence, pause and switch, for one {@link RootLeader}, and holds back the reports during a
  * pause. Each call is answered from the state after its own entry. A pause only makes it likely that a switch finds
  * its version unchanged, so no safety property depends on it. Owned by the event loop.
  */
@@ -106,6 +106,8 @@ final class StageCoordinator {
         if (callers.containsValue(caller)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
         } else if ((call instanceof StageRequest.Reserve reserve && reserve.labelCounts().length != shardCount)
+                || (call instanceof StageRequest.SetFence fence
+                        && fence.keyHashes().size() != shardCount)
                 || (call instanceof StageRequest.AnySwitch request
                         && request.labels().chunkCounts().length != shardCount)) {
             caller.sendInvalid("the call must have a count for each of shardCount=" + shardCount);
@@ -149,7 +151,7 @@ final class StageCoordinator {
         }
         RootStage stage = state.getStage();
         boolean isAlive = stage.isAlive(state.getOperations());
-        if (command instanceof StageRequest.Pause && isRemoval()) {
+        if ((command instanceof StageRequest.Pause || command instanceof StageRequest.EnforceFence) && isRemoval()) {
             requestShipping.accept(state.getVersion());
         }
         switch (command) {
@@ -162,6 +164,10 @@ final class StageCoordinator {
                 caller.sendResult(
                         state.getVersion(),
                         Bytes.wrap(new ByteWriter().writeList(rankedLabels, (label, out) -> out.writeVarint(label))));
+            case StageRequest.SetFence fence
+            when fence.stageId() == stage.stageId() && isAlive -> caller.sendResult(state.getVersion(), Bytes.EMPTY);
+            case StageRequest.EnforceFence fence
+            when fence.stageId() == stage.stageId() && isAlive -> caller.sendResult(state.getVersion(), Bytes.EMPTY);
             default -> caller.sendInvalid("the stage is no longer open");
         }
     }

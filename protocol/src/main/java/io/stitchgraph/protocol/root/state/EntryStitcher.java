@@ -194,6 +194,16 @@ final class EntryStitcher {
         if (step instanceof StageRequest.StartRetention(long operationId)) {
             return startRetention(operationId);
         }
+        if (step instanceof StageRequest.EnforceFence(long stageId)) {
+            stage = stageId == stage.stageId() ? stage.withFence(stage.fence().withEnforcement()) : stage;
+            return null;
+        }
+        if (step instanceof StageRequest.SwitchFenced request) {
+            StageRequest.SwitchRemoval resolved = request.labels().stageId() == stage.stageId() && stage.isOpen()
+                    ? stage.fence().resolveSwitch(request, version, stitcher)
+                    : null;
+            return resolved == null ? null : applyStageStep(resolved);
+        }
         RootStage.Change change = stage.applyCommand(step, version, operations, stitcher);
         if (change == null) {
             return null;
@@ -281,6 +291,7 @@ final class EntryStitcher {
         cutIndexes[report.shardId()] = report.toIndex();
         // A blocked node is absent, so any write that names it has its key. The gateway's next attempt skips it.
         boolean isExpired = report.resolvedVersion() < Math.max(stitcher.getWindowFloor(), imports.fenceVersion())
+                || report.resolvedVersion() < stage.fence().minResolvedVersion()
                 || (!blocks.isEmpty()
                         && GraphChanges.containsNewKey(
                                 report.changes().openReader(), key -> blocks.containsKey(key, blockHasher)));

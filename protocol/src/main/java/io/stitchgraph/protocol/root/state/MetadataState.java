@@ -87,6 +87,9 @@ final class MetadataState {
         state.settings = formatVersion == 1 ? Settings.NONE : Settings.decode(reader);
         state.periodVersions = formatVersion == 1 ? List.of() : reader.readList(ByteReader::readVarint);
         state.imports = formatVersion == 1 ? ImportState.NONE : ImportState.decode(reader);
+        if (formatVersion >= FORMAT_VERSION) {
+            state.stage = state.stage.withFence(RootFence.decode(reader));
+        }
         return state;
     }
 
@@ -104,6 +107,9 @@ final class MetadataState {
         settings.encode(writer);
         writer.writeList(periodVersions, (version, output) -> output.writeVarint(version));
         imports.encode(writer);
+        if (formatVersion >= FORMAT_VERSION) {
+            stage.fence().encode(writer);
+        }
     }
 
     int getClusterVersion() {

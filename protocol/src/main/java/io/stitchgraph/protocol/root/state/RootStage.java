@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stageId the version that reserved its labels
  * @param switchVersion the version that activated it, or 0
+ * @param fence not part of {@link #encode}, because the root's metadata has it only from its format 3
  */
-public record RootStage(long stageId, long operationId, int attempt, int[] firstSequences, long switchVersion) {
+public record RootStage(
+        long stageId, long operationId, int attempt, int[] firstSequences, long switchVersion, RootFence fence) {
     /** Before the first stage, and after a drop. */
-    static final RootStage NONE = new RootStage(LabelStage.NO_STAGE, 0, 0, new int[0], 0);
+    static final RootStage NONE = new RootStage(LabelStage.NO_STAGE, 0, 0, new int[0], 0, RootFence.NONE);
 
     /** The state after a command that made a version, and that version's effects. */
     record Change(RootStage stage, OperationTable operations, StitchResult effects) {}
@@ -40,7 +42,8 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
                 reader.readVarint(),
                 reader.readVarint32(),
                 Labels.decodeSequences(reader),
-                reader.readVarint());
+                reader.readVarint(),
+                RootFence.NONE);
     }
 
     void encode(ByteWriter writer) {
@@ -48,6 +51,10 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
                 firstSequences,
                 writer.writeVarint(stageId).writeVarint(operationId).writeVarint(attempt));
         writer.writeVarint(switchVersion);
+    }
+
+    RootStage withFence(RootFence newFence) {
+        return new RootStage(stageId, operationId, attempt, firstSequences, switchVersion, newFence);
     }
 
     public boolean isOpen() {
@@ -72,13 +79,24 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
                         .toArray();
                 stitcher.reserveLabels(version + 1, reserve.labelCounts());
                 yield new Change(
-                        new RootStage(version + 1, reserve.operationId(), reserve.attempt(), sequences, 0),
+                        new RootStage(
+                                version + 1, reserve.operationId(), reserve.attempt(), sequences, 0, RootFence.NONE),
                         operations,
                         createEffects(
                                 sequences.length,
                                 shardId -> new StageDelta.Reserve(sequences[shardId], reserve.labelCounts()[shardId]),
                                 List.of()));
             }
+            case StageRequest.SetFence request
+            when request.stageId() == stageId && request.number() > fence.number() && isAlive(operations) ->
+                new Change(
+                        withFence(fence.withKeys(request, version + 1)),
+                        operations,
+                        createEffects(
+                                firstSequences.length,
+                                shardId ->
+                                        new StageDelta.Fence(request.keyHashes().get(shardId)),
+                                List.of()));
             case StageRequest.AnySwitch any
             when any.labels().stageId() == stageId && any.labels().canFollow(version) && isAlive(operations) -> {
                 StageRequest.Switch request = any.labels();
@@ -86,7 +104,8 @@ public record RootStage(long stageId, long operationId, int attempt, int[] first
                 yield completed == null
                         ? null
                         : new Change(
-                                new RootStage(stageId, operationId, attempt, firstSequences, version + 1),
+                                new RootStage(
+                                        stageId, operationId, attempt, firstSequences, version + 1, RootFence.NONE),
                                 completed,
                                 createEffects(
                                         firstSequences.length,

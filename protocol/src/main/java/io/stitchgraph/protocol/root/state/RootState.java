@@ -329,7 +329,8 @@ public final class RootState {
         if (assignment.version() == VersionAssignment.EXPIRED) {
             // Every removal expires the reports that are under way, which shows no slow shard.
             boolean isLate = report.resolvedVersion() != RootCommand.Report.NO_VERSION
-                    && report.resolvedVersion() >= getRemovals().lastVersion();
+                    && report.resolvedVersion() >= getRemovals().lastVersion()
+                    && report.resolvedVersion() >= getStage().fence().minResolvedVersion();
             context.addCount(Counter.EXPIRED_REPORTS, isLate ? 1 : 0);
         } else {
             shipping.addAssignment(report.shardId(), assignment);

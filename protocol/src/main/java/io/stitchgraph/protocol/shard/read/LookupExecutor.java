@@ -88,6 +88,9 @@ final class LookupExecutor {
                 writer.writeVarint(GroupRequest.Lookup.EXPIRED_NODE);
                 continue;
             }
+            if (lookup.isLatest() && labels.isFenced(nodeBatch, index)) {
+                writer.writeVarint(GroupRequest.Lookup.FENCED_NODE);
+            }
             long label = nodeBatch.getLabel(index);
             long version = summaryVersions.getLong(index);
             LabelIndex home =
