@@ -10,12 +10,16 @@ import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.StageRequest;
+import io.stitchgraph.protocol.operation.Setting;
+import io.stitchgraph.protocol.operation.Settings;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.simulation.Remover.Selection;
 import io.stitchgraph.simulation.ScriptedRemovals.Planner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -119,6 +123,22 @@ class SlowSwitchTest {
         BulkLoader loader = removals.loadEdges(List.of(createEdge("loaded", "hub")));
 
         assertThat(loader.isDone()).isTrue();
+    }
+
+    /** A period starts with a version of its own. */
+    @Test
+    void startsNoPeriodOfExpiryInPause() {
+        startCluster(Planner.FULL);
+        var periodDays = OptionalDouble.of(200.0 / Duration.ofDays(1).toMillis());
+        assertThat(removals.<Settings>callOperations((operations, callback) -> operations.changeSettings(
+                                Map.of(Setting.EXPIRY_PERIOD_DAYS, periodDays), DEFAULT_TIMEOUT_MILLIS, callback))
+                        .isSuccessful())
+                .isTrue();
+        startWrites(50);
+
+        removals.waitForResult(removals.startRemoval(Selection.selectEdges(List.of(BRIDGE))));
+
+        checkSinglePause(2000);
     }
 
     /** The root grants a long pause in parts, so it does not outlast a coordinator that stops renewing it. */

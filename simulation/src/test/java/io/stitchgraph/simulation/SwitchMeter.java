@@ -4,12 +4,12 @@ import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static io.stitchgraph.simulation.ScriptedRemovals.createEdge;
 import static io.stitchgraph.simulation.ScriptedRemovals.createStar;
 
-import java.util.function.BooleanSupplier;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.simulation.Remover.Selection;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine;
 
 /** Prints the latencies of a {@link TrafficMeter}'s load beside a local removal of 501 nodes, a full one and a bulk load. It takes the same arguments. */
@@ -53,11 +53,14 @@ public final class SwitchMeter {
     }
 
     private long writeEdges(List<TextEdge> edges) {
-        return client.retryCall(() -> client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS)).stamp().version();
+        return client.retryCall(() -> client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS))
+                .stamp()
+                .version();
     }
 
     private void measureRemoval(String name, Selection selection) {
-        var remover = new Remover(cluster, client, caller, name, selection, /* removesIsolatedNodes= */ false, /* isDryRun= */ false);
+        var remover = new Remover(
+                cluster, client, caller, name, selection, /* removesIsolatedNodes= */ false, /* isDryRun= */ false);
         measureUntil(name, remover::isEnded);
     }
 

@@ -302,7 +302,10 @@ public final class RootLeader {
         }
         retentions.superviseRetentions();
         operations.superviseOperations(state.getStage().fence().hasKeys());
-        expiries.startDueWork(imports.isIdle());
+        // A period starts with a version, which would abort the switch.
+        if (!stages.isPaused()) {
+            expiries.startDueWork(imports.isIdle());
+        }
         retentionScheduler.startDueRetention();
         maintenance.runAligned(MAINTENANCE_NANOS);
     }

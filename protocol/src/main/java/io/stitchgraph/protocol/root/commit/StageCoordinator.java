@@ -95,6 +95,10 @@ final class StageCoordinator {
         return true;
     }
 
+    boolean isPaused() {
+        return isPaused;
+    }
+
     void endPause() {
         isPaused = false;
         heldReports.values().forEach(reports -> reports.forEach(commandQueue));

@@ -50,6 +50,9 @@ final class Shipper {
     private static final long REQUESTED_ROUND_NANOS_PER_PAIR = 8000;
     private static final long MAX_REQUESTED_ROUND_INTERVAL_NANOS = 500 * MILLISECOND;
 
+    /** A read often needs two rounds, because its first precedes the last assignments. After a quiet time it waits for neither. */
+    private static final int REQUESTED_ROUND_BURST = 2;
+
     /** A round that no read waits for starts this many shipments at a time, so that payments do not queue behind them all. */
     private static final int SHIPMENTS_PER_STEP = 8;
 
@@ -98,6 +101,9 @@ final class Shipper {
     private Round round = new Round(0, 0);
     private boolean isRoundOpen;
     private long roundStartNanos;
+    /** When the next requested round may start. It lags the time by up to the intervals of a burst. */
+    private long requestedRoundNanos;
+
     private long lastStepNanos;
     private long requestedVersion;
     private RootCommand.@Nullable ShippingProgress progress;
@@ -117,6 +123,7 @@ final class Shipper {
                 .toList();
         limit = computeLimit();
         roundStartNanos = context.getNanoTime() - computeRegularIntervalNanos();
+        requestedRoundNanos = roundStartNanos;
         roundTask = new CoalescingTask(context, this::advanceRounds);
         progressTask = new CoalescingTask(context, this::sendProgress);
         roundTask.runSoon();
@@ -195,7 +202,8 @@ final class Shipper {
 
     private void advanceRounds() {
         if (!isRoundOpen && needsRound()) {
-            long delayNanos = roundStartNanos + computeIntervalNanos() - context.getNanoTime();
+            long delayNanos = (isRequested() ? requestedRoundNanos : roundStartNanos + computeIntervalNanos())
+                    - context.getNanoTime();
             if (delayNanos > 0) {
                 roundTask.runWithin(delayNanos);
             } else {
@@ -236,6 +244,12 @@ final class Shipper {
     }
 
     private void startRound() {
+        if (isRequested()) {
+            long intervalNanos = computeIntervalNanos();
+            requestedRoundNanos = intervalNanos
+                    + Math.max(
+                            requestedRoundNanos, context.getNanoTime() - (REQUESTED_ROUND_BURST - 1) * intervalNanos);
+        }
         round = new Round(log.getCutIndex(), log.getCompleteVersion());
         isRoundOpen = true;
         roundStartNanos = context.getNanoTime();
