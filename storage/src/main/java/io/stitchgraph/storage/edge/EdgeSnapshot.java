@@ -69,6 +69,11 @@ public final class EdgeSnapshot implements AutoCloseable {
         content.releaseSnapshot(this);
     }
 
+    /** Loads the filters that {@link Run#mayContainEdge} tests, in the background. */
+    void requestEdgeFilters() {
+        context.loop.execute(() -> content.requestFilters(KeyFilter.Kind.SORT_KEYS));
+    }
+
     boolean hasFile(RunFile file) {
         return files.contains(file);
     }

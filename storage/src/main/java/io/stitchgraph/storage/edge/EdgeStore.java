@@ -239,6 +239,7 @@ public final class EdgeStore implements AutoCloseable {
         requireLoaded();
         content.startPurge(
                 /* needsPlainMerge= */ false,
+                /* fileNameSuffix= */ "",
                 () -> {},
                 entry -> !isDropped.test(
                         Arrays.copyOfRange(entry.array, entry.sourceOffset, entry.sourceOffset + entry.sourceLength),

@@ -97,7 +97,8 @@ final class FileCursor extends RunCursor {
         for (; nextFileIndex < run.files.size(); nextFileIndex++, nextBlockIndex = 0) {
             RunFile file = run.files.get(nextFileIndex);
             RunIndex index = file.index;
-            for (; file.minVersion <= maxStoredVersion && nextBlockIndex < index.getBlockCount(); nextBlockIndex++) {
+            boolean hasVersions = file.minVersion <= maxStoredVersion && file.maxVersion >= minStoredVersion;
+            for (; hasVersions && nextBlockIndex < index.getBlockCount(); nextBlockIndex++) {
                 if (index.getFirstKey(nextBlockIndex) > maxSortKey) {
                     return false;
                 }

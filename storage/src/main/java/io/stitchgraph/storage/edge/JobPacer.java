@@ -16,11 +16,15 @@ final class JobPacer {
     static final int WRITTEN_BYTES_PER_ADDED_BYTE = 2;
     static final int MIN_STEPS_PER_SECOND = 16;
 
-    private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(1) / MIN_STEPS_PER_SECOND;
+    /** An operation waits for a purge, whose length follows the size of the store and not the additions. */
+    static final int MIN_PURGE_STEPS_PER_SECOND = 80;
+
+    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final EventLoop loop;
     private final int stepBytes;
+    private final long maxStepNanos;
     private final long startNanos;
     private final LongSupplier addedBytes;
     private final long startAddedBytes;
@@ -32,18 +36,19 @@ final class JobPacer {
      * @param addedBytes the bytes that the store has received so far
      * @param isEnabled whether the job is limited at this time
      */
-    JobPacer(EventLoop loop, int stepBytes, LongSupplier addedBytes, BooleanSupplier isEnabled) {
+    JobPacer(EventLoop loop, int stepBytes, int minStepsPerSecond, LongSupplier addedBytes, BooleanSupplier isEnabled) {
         this.loop = loop;
         this.stepBytes = stepBytes;
+        maxStepNanos = SECOND_NANOS / minStepsPerSecond;
         startNanos = loop.getNanoTime();
         this.addedBytes = addedBytes;
         startAddedBytes = addedBytes.getAsLong();
         this.isEnabled = isEnabled;
     }
 
-    /** Returns the time in which a job writes byteCount at its minimum rate. */
+    /** Returns the time in which a job writes byteCount at {@link #MIN_STEPS_PER_SECOND}. */
     static long computeMaxNanos(long byteCount, int stepBytes) {
-        return byteCount / stepBytes * MAX_STEP_NANOS;
+        return byteCount / stepBytes * (SECOND_NANOS / MIN_STEPS_PER_SECOND);
     }
 
     /** Runs step once it is due, which may be now. */
@@ -66,7 +71,7 @@ final class JobPacer {
     /** Returns whether the next step would have to wait. */
     boolean isAheadOfSchedule() {
         long dueStepCount = WRITTEN_BYTES_PER_ADDED_BYTE * (addedBytes.getAsLong() - startAddedBytes) / stepBytes
-                + (loop.getNanoTime() - startNanos) / MAX_STEP_NANOS;
+                + (loop.getNanoTime() - startNanos) / maxStepNanos;
         return stepCount > dueStepCount && isEnabled.getAsBoolean();
     }
 }

@@ -31,6 +31,7 @@ final class MergeJob {
     private final JobPacer pacer;
     private final long addedBytes;
     private final Listener listener;
+    private final String fileNameSuffix;
     private List<FileRun> remainingInputs;
     private FileRun output;
     private boolean isCancelled;
@@ -50,7 +51,7 @@ final class MergeJob {
 
     /**
      * @param omittedIndexes indexes of distinct edges that are not written
-     * @param filter as for a {@link Purge}
+     * @param purge null unless this is one of its merges
      */
     MergeJob(
             StoreContext context,
@@ -60,9 +61,10 @@ final class MergeJob {
             List<Chunk> chunks,
             BitSet omittedIndexes,
             List<FileRun> inputs,
-            Predicate<EdgeView> filter,
+            @Nullable Purge purge,
             Listener listener) {
-        this.filter = filter;
+        filter = purge == null ? _ -> true : purge.getFilter();
+        fileNameSuffix = purge == null ? "" : purge.fileNameSuffix;
         this.context = context;
         this.scope = scope;
         this.content = content;
@@ -72,7 +74,7 @@ final class MergeJob {
         this.inputs = inputs;
         addedBytes = chunks.stream().mapToLong(Chunk::getInputBytes).sum();
         this.listener = listener;
-        worker = chunks.isEmpty() ? context.mergeWorker : context.flushWorker;
+        worker = purge != null ? context.purgeWorker : chunks.isEmpty() ? context.mergeWorker : context.flushWorker;
         remainingInputs = inputs;
         output = new FileRun(List.of(), 0, context.partitioner);
     }
@@ -94,7 +96,7 @@ final class MergeJob {
 
     /** Starts the first or the next output file. Stops without a call of the listener if an input is damaged. */
     void writeNextFile() {
-        fileName = context.createFileName();
+        fileName = context.createFileName() + fileNameSuffix;
         maxFileBytes = content.getMaxFileBytes(addedBytes);
         scheduleStep();
     }

@@ -106,6 +106,11 @@ final class MergeScheduler {
     private void scheduleFullMerge(long maxExtraBytes) {
         Merge merge = mergesByTier.get(FULL_MERGE);
         Purge purge = content.findPurge(owner);
+        if (purge != null && merge != null && !merge.isPurge()) {
+            // The purge would wait for minutes, and then rewrite the output.
+            cancelMerge(FULL_MERGE);
+            merge = null;
+        }
         if (content.isPinnedByReader() && (merge == null ? purge == null : !merge.isPurge())) {
             if (merge != null) {
                 cancelMerge(FULL_MERGE);
@@ -118,7 +123,7 @@ final class MergeScheduler {
                 isFullMergePaused = false;
                 merge.job().writeNextFile();
             }
-        } else if (purge != null && listRuns().isEmpty()) {
+        } else if (purge != null && purge.selectInputs(listRuns()).isEmpty()) {
             content.finishPurgeMerge(purge);
             releasePermit();
             scheduleSoon.run();
@@ -138,7 +143,7 @@ final class MergeScheduler {
             isFullMergePaused = false;
             context.mergeBudget.deferFullMerges(context.loop.getNanoTime()
                     + JobPacer.computeMaxNanos(FileRun.sumFileBytes(availableRuns), context.limits.stepBytes()));
-            startMerge(FULL_MERGE, availableRuns);
+            startMerge(FULL_MERGE, purge == null ? availableRuns : purge.selectInputs(availableRuns));
         }
     }
 
@@ -185,15 +190,16 @@ final class MergeScheduler {
         availableRuns.removeAll(inputs);
         // Nothing waits for a full merge but a migration, and reads share the disk even while nothing is written.
         boolean isAlwaysPaced = tier == FULL_MERGE && inputs.stream().noneMatch(FileRun::isLegacy);
+        Purge purge = tier == FULL_MERGE ? content.findPurge(owner) : null;
         var pacer = new JobPacer(
                 context.loop,
                 context.limits.stepBytes(),
+                purge == null ? JobPacer.MIN_STEPS_PER_SECOND : JobPacer.MIN_PURGE_STEPS_PER_SECOND,
                 tier == FULL_MERGE ? () -> FULL_MERGE_PACE * context.mergeBudget.getAddedBytes() : owner::getAddedBytes,
                 () -> (isAlwaysPaced
                                 || context.mergeBudget.hasAdditionAfter(
                                         context.loop.getNanoTime() - RunSet.PACING_NANOS))
                         && owner.hasSmallBacklog());
-        Purge purge = tier == FULL_MERGE ? content.findPurge(owner) : null;
         var job = new MergeJob(
                 context,
                 scope,
@@ -202,7 +208,7 @@ final class MergeScheduler {
                 List.of(),
                 new BitSet(),
                 inputs,
-                purge == null ? _ -> true : purge.getFilter(),
+                purge,
                 (progressedJob, replacedFiles, isDone) -> {
                     if (isDone) {
                         removeMerge(tier);

@@ -1,14 +1,21 @@
 package io.stitchgraph.storage.edge;
 
+import java.util.List;
+
 import java.util.function.Predicate;
 
 /**
  * A request to rewrite all files of a store without some entries. It waits for a flush of everything that was added
  * before it, and then takes one or two full merges. Owned by the event loop.
+ *
+ * <p>The names of its output files can record its progress, which every checkpoint then has.
  */
 final class Purge {
     /** The main set must have flushed this many of its added bytes. */
     final long flushBytes;
+
+    /** Ends the name of each output file, and of no file that has an entry which the filter drops. Empty if no progress is recorded. */
+    final String fileNameSuffix;
 
     private final Runnable onStart;
     private final Predicate<EdgeView> filter;
@@ -21,7 +28,8 @@ final class Purge {
      * @param filter returns whether an entry stays, and may drop some of its versions. It runs on a worker.
      * @param onDone runs in the loop task that replaces the last file
      */
-    Purge(long flushBytes, boolean needsPlainMerge, Runnable onStart, Predicate<EdgeView> filter, Runnable onDone) {
+    Purge(long flushBytes, boolean needsPlainMerge, String fileNameSuffix, Runnable onStart, Predicate<EdgeView> filter, Runnable onDone) {
+        this.fileNameSuffix = fileNameSuffix;
         this.flushBytes = flushBytes;
         this.needsPlainMerge = needsPlainMerge;
         this.onStart = onStart;
@@ -36,6 +44,14 @@ final class Purge {
     void start() {
         isStarted = true;
         onStart.run();
+    }
+
+    /** Returns runs without those that this purge has written before a restore. */
+    List<FileRun> selectInputs(List<FileRun> runs) {
+        return runs.stream()
+                .filter(run -> fileNameSuffix.isEmpty()
+                        || !run.files.stream().allMatch(file -> file.descriptor.name().endsWith(fileNameSuffix)))
+                .toList();
     }
 
     /** Returns the filter of the next full merge. */

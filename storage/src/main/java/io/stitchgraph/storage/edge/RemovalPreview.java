@@ -32,6 +32,16 @@ public final class RemovalPreview {
         return versionRule != null || findListing(entry) != NO_MATCH;
     }
 
+    /** Returns false if no write after version can make a rule take an edge that it does not take at that version. */
+    boolean mayMatchWriteAfter(long version) {
+        return switch (versionRule) {
+            case RemovalRule.Expiry(long periodVersion) -> periodVersion > version;
+            case RemovalRule.VersionRange range -> range.toVersion() > version;
+            case RemovalRule.Load(long loadVersion) -> loadVersion > version;
+            case null, default -> true;
+        };
+    }
+
     /** Returns the index of the rule that takes the edge of entry out of readVersion, or {@link #NO_MATCH}. */
     int findMatch(EdgeView entry, EdgeHistory history, long readVersion) {
         if (versionRule != null) {

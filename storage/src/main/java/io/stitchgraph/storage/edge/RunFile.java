@@ -24,6 +24,7 @@ final class RunFile {
     final Descriptor descriptor;
     final RunIndex index;
     final long minVersion;
+    final long maxVersion;
 
     private final DiskFile file;
     private final @Nullable FileChecksums writtenChecksums;
@@ -57,6 +58,10 @@ final class RunFile {
         minVersion = IntStream.range(0, index.getBlockCount())
                 .mapToLong(index::getMinVersion)
                 .min()
+                .orElseThrow();
+        maxVersion = IntStream.range(0, index.getBlockCount())
+                .mapToLong(index::getMaxVersion)
+                .max()
                 .orElseThrow();
     }
 

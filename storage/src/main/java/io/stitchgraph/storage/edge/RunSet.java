@@ -244,6 +244,7 @@ final class RunSet {
         var pacer = new JobPacer(
                 context.loop,
                 context.limits.stepBytes(),
+                JobPacer.MIN_STEPS_PER_SECOND,
                 () -> addedBytes,
                 () -> context.loop.getNanoTime() - lastAdditionNanos < PACING_NANOS && hasSmallBacklog());
         MergeJob.Listener listener = (job, _, isDone) -> {
@@ -254,7 +255,7 @@ final class RunSet {
                 content.handleChange(List.of());
             }
         };
-        flush = new MergeJob(context, scope, content, pacer, inputs, repeatIndexes, List.of(), _ -> true, listener);
+        flush = new MergeJob(context, scope, content, pacer, inputs, repeatIndexes, List.of(), /* purge= */ null, listener);
         flush.writeNextFile();
     }
 

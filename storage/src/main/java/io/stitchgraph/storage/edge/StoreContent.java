@@ -146,8 +146,11 @@ final class StoreContent {
             // hide.
             boolean hasRange = rules.removals().listVersionRules().stream()
                     .anyMatch(rule -> rule.version() <= version && rule.rule() instanceof RemovalRule.VersionRange);
+            // Each other rule that hides a version among all of an entry's also hides it among any of them, so the inputs
+            // that remain after a restore can be filtered without the output so far.
             startPurge(
                     hasRange,
+                    hasRange ? "" : "-purged-" + version,
                     () -> history = new EdgeHistory(
                             history.marks(), history.removals(), new Retention(version, finishedVersion)),
                     entry -> rules.dropHiddenVersions(entry, version),
@@ -166,8 +169,8 @@ final class StoreContent {
     }
 
     /** Takes the parameters of a {@link Purge}, and replaces an unfinished one. */
-    void startPurge(boolean needsPlainMerge, Runnable onStart, Predicate<EdgeView> filter, Runnable onDone) {
-        purge = new Purge(mainSet.getAddedBytes(), needsPlainMerge, onStart, filter, onDone);
+    void startPurge(boolean needsPlainMerge, String fileNameSuffix, Runnable onStart, Predicate<EdgeView> filter, Runnable onDone) {
+        purge = new Purge(mainSet.getAddedBytes(), needsPlainMerge, fileNameSuffix, onStart, filter, onDone);
         mainSet.sealTail();
         handleChange(List.of());
     }

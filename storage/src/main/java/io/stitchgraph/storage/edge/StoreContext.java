@@ -48,6 +48,9 @@ final class StoreContext {
     /** Merges, verifies, restores and deletes run files. */
     final Executor mergeWorker;
 
+    /** Runs the merges of purges, which take the processor for minutes. */
+    final Executor purgeWorker;
+
     private final String namePrefix;
     private long fileCount;
 
@@ -78,6 +81,7 @@ final class StoreContext {
         stageSortWorker = loop.createWorker(WorkerKind.BATCH);
         flushWorker = loop.createWorker(WorkerKind.BACKGROUND);
         mergeWorker = loop.createWorker(WorkerKind.BACKGROUND);
+        purgeWorker = loop.createWorker(WorkerKind.BATCH);
         namePrefix = createNamePrefix(platform);
     }
 
@@ -98,7 +102,8 @@ final class StoreContext {
      */
     void runAfterPendingTasks(Runnable task) {
         Runnable submitTask = () -> mergeWorker.execute(task);
-        Runnable awaitFlushWorker = () -> flushWorker.execute(() -> loop.execute(submitTask));
+        Runnable awaitPurgeWorker = () -> purgeWorker.execute(() -> loop.execute(submitTask));
+        Runnable awaitFlushWorker = () -> flushWorker.execute(() -> loop.execute(awaitPurgeWorker));
         Runnable awaitRepeatWorker = () -> repeatWorker.execute(() -> loop.execute(awaitFlushWorker));
         Runnable awaitSearchWorker = () -> searchWorker.execute(() -> loop.execute(awaitRepeatWorker));
         Runnable awaitLargeSearchWorker = () -> largeSearchWorker.execute(() -> loop.execute(awaitSearchWorker));

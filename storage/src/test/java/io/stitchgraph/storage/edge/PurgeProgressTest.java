@@ -64,6 +64,35 @@ class PurgeProgressTest {
         assertPurged();
     }
 
+    @Test
+    void endsAcrossRestoresThatAreEachTooShortForIt() {
+        int restoreCount = 0;
+        for (; restoreCount < 40 && !fixture.store.dropHiddenEntries(REMOVAL_VERSION); restoreCount++) {
+            fixture.runWithCheckpoints(Duration.ofMillis(500));
+            fixture.replaceCheckpoint();
+            assertThat(fixture.restoreCheckpoint(fixture.lastCheckpointName)).isNull();
+        }
+
+        assertThat(restoreCount).isGreaterThan(2);
+        assertPurged();
+    }
+
+    @Test
+    void dropsExpiredVersionsAndKeepsRenewedEdgesAcrossRestores() {
+        fixture.addEdges(4, createEdges(EDGE_COUNT / 2, EDGE_COUNT, SOURCE_COUNT));
+        fixture.store.addRemoval(new Removal(5, List.of(new RemovalRule.Expiry(3))));
+        List<StoreFixture.Row> expectedRows = fixture.listRows(null, 5, 1000);
+
+        for (int count = 0; count < 80 && !fixture.store.dropHiddenEntries(5); count++) {
+            fixture.runWithCheckpoints(Duration.ofMillis(250));
+            fixture.replaceCheckpoint();
+            assertThat(fixture.restoreCheckpoint(fixture.lastCheckpointName)).isNull();
+        }
+
+        assertThat(fixture.store.dropHiddenEntries(5)).isTrue();
+        assertThat(fixture.listRows(null, 5, 1000)).isEqualTo(expectedRows);
+    }
+
     private void runPurge() {
         fixture.store.dropHiddenEntries(REMOVAL_VERSION);
         fixture.runWithCheckpoints(Duration.ofMinutes(2));

@@ -126,8 +126,10 @@ public final class RemovalProgram implements JobProgram {
         } else if (oldVersion == newVersion) {
             next.run();
         } else {
+            PreviewCursor cursor = openCursor(edges, oldVersion, /* skipsMatches= */ false);
+            cursor.setEarlierMatchSources(state::hasMatchingEdge);
             new CatchUpRound(worker, replica, summaries, state, oldVersion, newVersion)
-                    .runRound(partitioner, openCursor(edges, oldVersion, /* skipsMatches= */ false), next);
+                    .runRound(partitioner, cursor, next);
         }
     }
 

@@ -103,6 +103,12 @@ final class SplitState {
         addFlag(keyIndex, isMatch ? HAS_MATCHING_EDGE : HAS_SURVIVING_EDGE);
     }
 
+    /** Returns whether the key has been marked as an end of a matching edge. */
+    boolean hasMatchingEdge(byte[] array, int offset, int length) {
+        int keyIndex = keys.findKey(array, offset, length);
+        return keyIndex != KeyDictionary.ABSENT && (keyStates.get(keyIndex) & HAS_MATCHING_EDGE) != 0;
+    }
+
     /** Counts the edge of cursor for the rule that takes it now, and no longer for the one that did before. */
     void countEdge(PreviewCursor cursor) {
         if (cursor.getMatch() != RemovalPreview.NO_MATCH) {
