@@ -20,11 +20,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Removals of hubs, ranges and loads while dense writes join, ban and extend the parts. Each attempt is held at two points, so that the
@@ -97,25 +95,74 @@ class RemovalCatchUpTest {
         assertThat(attemptCount).isOne();
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "a round cannot empty a vertex")
-    void needsOneAttemptWhileIsolatedNodesAreUnbanned() {
-        assertThat(unbanIsolatedNodes(3, /* bansCards= */ false)).isOne();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void needsOneAttemptWhileIsolatedNodesAreUnbanned(int shardCount) {
+        assertThat(unbanIsolatedNodes(shardCount, /* bansCards= */ false)).isOne();
     }
 
     /** One node of each customer keeps the label for its ban, and the other gets a unit. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void keepsTheIdWhenOneOfTwoIsolatedNodesIsUnbanned(int shardCount) {
-        assertThat(unbanIsolatedNodes(shardCount, /* bansCards= */ true)).isLessThanOrEqualTo(3);
+        assertThat(unbanIsolatedNodes(shardCount, /* bansCards= */ true)).isOne();
     }
 
-    @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "a round cannot pass a label to a part that is not among its changes")
-    void needsOneAttemptWhenOneOfTwoIsolatedNodesIsUnbanned() {
-        assertThat(unbanIsolatedNodes(3, /* bansCards= */ true)).isOne();
+    /** Every switch is lost until the writes end, so each of many rounds has a few unbans, bans and merges of the small components. */
+    @ParameterizedTest
+    @MethodSource("streamSeeds")
+    void needsOneAttemptWhileIsolatedNodesChangeInManyRounds(int seed) {
+        random = new SplittableRandom(seed);
+        removals = new ScriptedRemovals(seed, 6, random.nextInt(1, 8), 8);
+        List<String> keys =
+                IntStream.range(0, 120).mapToObj(index -> "node:" + index).toList();
+        List<String> bannedKeys = new ArrayList<>(
+                keys.stream().filter(_ -> drawChance(random, 0.6)).toList());
+        List<TextEdge> oldEdges = IntStream.range(1, keys.size())
+                .filter(_ -> drawChance(random, 0.65))
+                .mapToObj(index -> createEdge(keys.get(index - 1), keys.get(index)))
+                .toList();
+        long fromVersion = removals.writeEdges(createStar("active", 20)) + 1;
+        long toVersion = removals.writeEdges(oldEdges);
+        bannedKeys.forEach(key -> removals.writeBan(key, true));
+        removals.writeEdges(Stream.generate(() -> createEdge(drawElement(random, keys), "device:" + keyCount++))
+                .limit(15)
+                .toList());
+
+        removals.dropCalls(call -> call instanceof StageRequest.Reserve);
+        Remover remover = removals.startRemoval(
+                Selection.selectVersions(fromVersion, toVersion + (drawChance(random, 0.3) ? 150 : 0)),
+                /* removesIsolatedNodes= */ true);
+        removals.waitForDrop();
+        for (int round = 0; round < 12; round++) {
+            removals.dropCalls(call -> call instanceof StageRequest.AnySwitch);
+            removals.waitForDrop();
+            removals.writeEdges(List.of(createEdge("active", "round:" + round)));
+            for (int count = random.nextInt(16); count > 0; count--) {
+                changeSmallComponent(keys, bannedKeys);
+            }
+            removals.dropCalls(call -> call instanceof StageRequest.Pause);
+            removals.waitForDrop();
+        }
+        removals.stopDropping();
+
+        removals.runAudit(removals.waitForResult(remover).version());
+        assertThat(remover.getRecord().attempt().number()).isOne();
+        removals.writeEdges(keys.stream().map(key -> createEdge(key, "active")).toList());
+        removals.script.recoverAndAudit();
+    }
+
+    private void changeSmallComponent(List<String> keys, List<String> bannedKeys) {
+        String key = drawElement(random, keys);
+        if (drawChance(random, 0.6) && !bannedKeys.isEmpty()) {
+            removals.writeBan(bannedKeys.remove(random.nextInt(bannedKeys.size())), false);
+        } else if (drawChance(random, 0.4)) {
+            bannedKeys.add(key);
+            removals.writeBan(key, true);
+        } else {
+            removals.writeEdges(
+                    List.of(createEdge(key, drawChance(random, 0.5) ? "active" : drawElement(random, keys))));
+        }
     }
 
     private int unbanIsolatedNodes(int shardCount, boolean bansCards) {

@@ -1,7 +1,6 @@
 package io.stitchgraph.storage.edge;
 
 import java.util.List;
-
 import java.util.function.Predicate;
 
 /**
@@ -28,7 +27,13 @@ final class Purge {
      * @param filter returns whether an entry stays, and may drop some of its versions. It runs on a worker.
      * @param onDone runs in the loop task that replaces the last file
      */
-    Purge(long flushBytes, boolean needsPlainMerge, String fileNameSuffix, Runnable onStart, Predicate<EdgeView> filter, Runnable onDone) {
+    Purge(
+            long flushBytes,
+            boolean needsPlainMerge,
+            String fileNameSuffix,
+            Runnable onStart,
+            Predicate<EdgeView> filter,
+            Runnable onDone) {
         this.fileNameSuffix = fileNameSuffix;
         this.flushBytes = flushBytes;
         this.needsPlainMerge = needsPlainMerge;
@@ -50,7 +55,8 @@ final class Purge {
     List<FileRun> selectInputs(List<FileRun> runs) {
         return runs.stream()
                 .filter(run -> fileNameSuffix.isEmpty()
-                        || !run.files.stream().allMatch(file -> file.descriptor.name().endsWith(fileNameSuffix)))
+                        || !run.files.stream()
+                                .allMatch(file -> file.descriptor.name().endsWith(fileNameSuffix)))
                 .toList();
     }
 

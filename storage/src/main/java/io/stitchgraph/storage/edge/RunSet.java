@@ -255,7 +255,8 @@ final class RunSet {
                 content.handleChange(List.of());
             }
         };
-        flush = new MergeJob(context, scope, content, pacer, inputs, repeatIndexes, List.of(), /* purge= */ null, listener);
+        flush = new MergeJob(
+                context, scope, content, pacer, inputs, repeatIndexes, List.of(), /* purge= */ null, listener);
         flush.writeNextFile();
     }
 

@@ -146,7 +146,8 @@ final class StoreContent {
             // hide.
             boolean hasRange = rules.removals().listVersionRules().stream()
                     .anyMatch(rule -> rule.version() <= version && rule.rule() instanceof RemovalRule.VersionRange);
-            // Each other rule that hides a version among all of an entry's also hides it among any of them, so the inputs
+            // Each other rule that hides a version among all of an entry's also hides it among any of them, so the
+            // inputs
             // that remain after a restore can be filtered without the output so far.
             startPurge(
                     hasRange,
@@ -169,7 +170,12 @@ final class StoreContent {
     }
 
     /** Takes the parameters of a {@link Purge}, and replaces an unfinished one. */
-    void startPurge(boolean needsPlainMerge, String fileNameSuffix, Runnable onStart, Predicate<EdgeView> filter, Runnable onDone) {
+    void startPurge(
+            boolean needsPlainMerge,
+            String fileNameSuffix,
+            Runnable onStart,
+            Predicate<EdgeView> filter,
+            Runnable onDone) {
         purge = new Purge(mainSet.getAddedBytes(), needsPlainMerge, fileNameSuffix, onStart, filter, onDone);
         mainSet.sealTail();
         handleChange(List.of());

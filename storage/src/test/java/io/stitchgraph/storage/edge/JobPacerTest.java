@@ -16,7 +16,8 @@ class JobPacerTest {
     private final EventLoop loop = cluster.getServer(0).start().loop();
     private long addedBytes = 123_456;
     private boolean isEnabled = true;
-    private final JobPacer pacer = new JobPacer(loop, STEP_BYTES, JobPacer.MIN_STEPS_PER_SECOND, () -> addedBytes, () -> isEnabled);
+    private final JobPacer pacer =
+            new JobPacer(loop, STEP_BYTES, JobPacer.MIN_STEPS_PER_SECOND, () -> addedBytes, () -> isEnabled);
     private int stepCount;
 
     @Test

@@ -19,6 +19,7 @@ import io.stitchgraph.protocol.staging.GroupTable;
 import io.stitchgraph.protocol.staging.GroupTotals;
 import io.stitchgraph.protocol.staging.LiveSummaries;
 import io.stitchgraph.storage.edge.PreviewCursor;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -54,13 +55,19 @@ final class CatchUpRound implements EdgeExchange.Receiver {
     private final GroupTable absorbedLabels;
     private final LongArray absorbingLabels;
 
+    /** The number of labels whose own vertex has lost a node of this shard. It is absent before cluster version 7. */
+    private final long[] emptiedLabelCounts;
+
+    /** @param canEmptyVertices whether all workers run release 0.7.0 or later */
     CatchUpRound(
             Worker worker,
             ReplicaReader replica,
             LiveSummaries summaries,
             SplitState state,
             long oldVersion,
-            long version) {
+            long version,
+            boolean canEmptyVertices) {
+        emptiedLabelCounts = new long[canEmptyVertices ? 1 : 0];
         this.worker = worker;
         this.replica = replica;
         this.summaries = summaries;
@@ -82,17 +89,21 @@ final class CatchUpRound implements EdgeExchange.Receiver {
 
     /** Runs on all workers together. cursor has the edges that were written between the two versions. */
     void runRound(Partitioner partitioner, PreviewCursor cursor, Runnable next) {
-        Runnable resolveGroups = () -> groups.formGroups(
-                summaries,
-                oldVersion,
-                () -> new GroupMoves(worker, replica, state, groups, oldVersion)
-                        .moveNodes(() -> groups.publishGroups(next)));
+        Runnable resolveGroups = () -> groups.formGroups(() ->
+                new GroupMoves(worker, replica, state, groups, oldVersion).moveNodes(() -> groups.publishGroups(next)));
+        Consumer<long[][]> addLabels = counts -> groups.addLiveLabels(summaries, oldVersion, () -> {
+            if (canEmptyVertices() && Worker.sumValues(counts, 0) > 0) {
+                new RemainingPartSearch(worker, replica, state, groups, oldVersion).addRemainingParts(resolveGroups);
+            } else {
+                resolveGroups.run();
+            }
+        });
         Runnable sendChanges = () -> VertexLookup.replaceVertices(
                 worker,
                 sources,
                 sources.getLength(),
                 vertices::get,
-                () -> worker.runExchange(new Changes(), resolveGroups));
+                () -> worker.runExchange(new Changes(), emptiedLabelCounts, addLabels));
         replica.readDeltas(
                 oldVersion,
                 version,
@@ -112,6 +123,10 @@ final class CatchUpRound implements EdgeExchange.Receiver {
     public void addSurvivingEdge(long source, int target) {
         sources.append(source);
         targetPositions.append(target);
+    }
+
+    private boolean canEmptyVertices() {
+        return emptiedLabelCounts.length > 0;
     }
 
     private void scanRecord(byte[] deltas, int index) {
@@ -144,8 +159,7 @@ final class CatchUpRound implements EdgeExchange.Receiver {
         boolean isKept = !state.isRemovable(keyIndex, isBanned);
         if (liveLabel == Labels.NONE) {
             throw new IllegalStateException("a key of an edge or a delta has no node at version=" + version);
-        } else if (wasBanned && !isKept) {
-            // Its label might have to pass to a part that is not among the changes.
+        } else if (wasBanned && !isKept && !canEmptyVertices()) {
             throw new JobException(JobFailure.Cause.UNAVAILABLE, "an isolated node was unbanned during the removal");
         }
         long vertex = Labels.NONE;
@@ -161,11 +175,14 @@ final class CatchUpRound implements EdgeExchange.Receiver {
         }
         liveLabels.append(liveLabel);
         vertices.append(vertex);
-        nodeChanges.append(new LabelGroups.NodeChange(
-                        oldLabel == Labels.NONE ? 1 : 0,
-                        (isKept ? 1 : 0) - (wasKept ? 1 : 0),
-                        (isKept && isBanned ? 1 : 0) - (wasBanned ? 1 : 0))
-                .pack());
+        var change = new LabelGroups.NodeChange(
+                oldLabel == Labels.NONE ? 1 : 0,
+                (isKept ? 1 : 0) - (wasKept ? 1 : 0),
+                (isKept && isBanned ? 1 : 0) - (wasBanned ? 1 : 0));
+        nodeChanges.append(change.pack());
+        if (change.isEmptyingLabel(vertex)) {
+            emptiedLabelCounts[0]++;
+        }
     }
 
     /** An isolated node has gained an edge or a ban. Only a move replaces its removal in the stage. */

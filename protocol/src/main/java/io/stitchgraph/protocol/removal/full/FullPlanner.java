@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.removal.full;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.upload.StageCalls;
 import io.stitchgraph.protocol.job.Job;
@@ -46,6 +47,9 @@ public final class FullPlanner implements RemovalPlanner {
         ruleCount = removals.rules().size();
         var parameters = new ByteWriter();
         removals.encode(parameters);
+        if (context.view().getClusterVersion() >= ClusterVersionRange.RELEASE_070) {
+            parameters.writeBoolean(true);
+        }
         job = jobs.startJob(
                 JobKind.REMOVAL,
                 WorkerPlanner.assignShards(context.view(), suspectIds),

@@ -20,7 +20,7 @@ import java.util.function.IntConsumer;
  * of absorbed labels. A group without a unit takes one from the first shard that has such a node. Owned by the worker's thread.
  */
 final class GroupMoves {
-    private static final int MEMBERS_PER_SLICE = 128;
+    static final int MEMBERS_PER_SLICE = 128;
     private static final byte[] START = {};
 
     private final Worker worker;

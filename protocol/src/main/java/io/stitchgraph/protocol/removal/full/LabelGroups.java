@@ -43,6 +43,11 @@ final class LabelGroups {
             return (liveSize + 1) << 4 | (size + 1) << 2 | (bannedCount + 1);
         }
 
+        /** Only an isolated node leaves its vertex, of which it is the only node. */
+        boolean isEmptyingLabel(long vertex) {
+            return size < 0 && !SplitState.isUnit(vertex);
+        }
+
         static NodeChange unpack(int bits) {
             return new NodeChange((bits >> 4) - 1, (bits >> 2 & 3) - 1, (bits & 3) - 1);
         }
@@ -67,6 +72,12 @@ final class LabelGroups {
     private final LongArray liveSizes;
     private final LongArray keepers;
 
+    /** By the row of a live label: the shards of its empty vertices, each of which has a link to it, or is the label itself. */
+    private final GroupTable emptyVertices;
+
+    /** The labels whose only node was isolated, and has been unbanned. */
+    private final LongDictionary emptiedLabels;
+
     LabelGroups(Worker worker, SplitState state) {
         this.worker = worker;
         this.state = state;
@@ -78,6 +89,8 @@ final class LabelGroups {
         labels = new LongDictionary(worker.getMemory());
         liveSizes = new LongArray(worker.getMemory());
         keepers = new LongArray(worker.getMemory());
+        emptyVertices = new GroupTable(worker);
+        emptiedLabels = new LongDictionary(worker.getMemory());
     }
 
     static long createNodeVertex(int shardId, int keyIndex) {
@@ -133,6 +146,9 @@ final class LabelGroups {
         } else {
             NodeChange change = NodeChange.unpack(record.readVarint32());
             liveSizes.addValue(labelRow, change.liveSize());
+            if (change.isEmptyingLabel(vertex)) {
+                emptiedLabels.addKey(vertex);
+            }
             if (vertex != Labels.NONE) {
                 vertices.updateTotals(addVertex(vertex, labelRow), totals -> {
                     totals.size += change.size();
@@ -142,12 +158,8 @@ final class LabelGroups {
         }
     }
 
-    /** Runs on all workers together, after the last record. */
-    void formGroups(LiveSummaries summaries, long oldVersion, Runnable next) {
-        Runnable sumGroups = () -> worker.forEachIndex(
-                getVertexCount(),
-                this::addToGroup,
-                () -> worker.forEachIndex(getVertexCount(), this::offerKeeper, next));
+    /** Adds the vertex of each live label that a record has named. */
+    void addLiveLabels(LiveSummaries summaries, long oldVersion, Runnable next) {
         summaries.readSummaries(
                 labels.getCount(),
                 labels::getKey,
@@ -157,7 +169,25 @@ final class LabelGroups {
                     GroupTotals oldSummary = toTotals(vertices, summary.orElse(null));
                     addLabel(label, labelRow, oldSummary, getOldTotals(label, oldSummary));
                 },
-                () -> worker.runExchange(new UnitLookup(), sumGroups));
+                next);
+    }
+
+    /** Runs on all workers together, after {@link #addLiveLabels} and the last record. */
+    void formGroups(Runnable next) {
+        worker.runExchange(
+                new UnitLookup(),
+                () -> worker.forEachIndex(
+                        getVertexCount(),
+                        this::addToGroup,
+                        () -> worker.forEachIndex(getVertexCount(), this::offerKeeper, next)));
+    }
+
+    boolean isEmptiedLabel(int row) {
+        return emptiedLabels.findKey(getVertex(row)) != LongDictionary.ABSENT;
+    }
+
+    long getLiveLabel(int row) {
+        return labels.getKey((int) labelRows.get(row));
     }
 
     int getVertexCount() {
@@ -233,6 +263,8 @@ final class LabelGroups {
         if (totals.size > 0) {
             totals.offerSurvivor(SplitState.isUnit(getVertex(row)) ? getVertex(row) : Labels.NONE, totals.size);
             groups.updateTotals(groups.addRow(forest.findRoot(row)), group -> group.addTotals(totals));
+        } else if (totals.hasShards()) {
+            emptyVertices.updateTotals(emptyVertices.addRow(labelRows.get(row)), empty -> empty.addTotals(totals));
         }
     }
 
@@ -252,6 +284,11 @@ final class LabelGroups {
         long label = labels.getKey(labelRow);
         int keeperRow = (int) keepers.get(labelRow) - 1;
         GroupTotals totals = keeperRow < 0 ? groups.createTotals() : groups.getTotals(keeperRow);
+        int emptyRow = emptyVertices.findRow(labelRow);
+        if (emptyRow != GroupTable.ABSENT) {
+            // If the label is absorbed later, the chain of links on those shards must continue.
+            totals.addTotals(emptyVertices.getTotals(emptyRow));
+        }
         if (totals.size != liveSizes.get(labelRow) || totals.hasShards() || state.findTotals(label) != null) {
             state.putRow(label, totals, liveSizes.get(labelRow));
         }
@@ -292,7 +329,7 @@ final class LabelGroups {
         protected void writeRecords(int row, Outbox outbox) {
             int groupRow = findDetachedGroup(row);
             long vertex = getVertex(row);
-            long target = groupRow == GroupTable.ABSENT ? labels.getKey((int) labelRows.get(row)) : findUnit(groupRow);
+            long target = groupRow == GroupTable.ABSENT ? getLiveLabel(row) : findUnit(groupRow);
             if (target == Labels.NONE) {
                 // A worker of release 0.6.0 moves only attached nodes.
                 throw new JobException(

@@ -38,6 +38,7 @@ public final class RemovalProgram implements JobProgram {
     private final ReplicaReader replica;
     private final LiveSummaries summaries;
     private final RemovalSet removals;
+    private final boolean hasVersion7Rounds;
     private final RemovalPreview preview;
     private final GraphLabeler labeler;
     private final SplitState state;
@@ -49,7 +50,7 @@ public final class RemovalProgram implements JobProgram {
 
     private volatile long nodeCount;
 
-    /** parameters has a {@link RemovalSet}. */
+    /** parameters has a {@link RemovalSet}, and from cluster version 7 on a true value. */
     public RemovalProgram(
             ServerContext context, Worker worker, Gateway gateway, ReplicaReader replica, ByteReader parameters) {
         this.worker = worker;
@@ -59,6 +60,7 @@ public final class RemovalProgram implements JobProgram {
         summaries =
                 new LiveSummaries(worker, replica, gateway, context.platform().loop());
         removals = RemovalSet.decode(parameters);
+        hasVersion7Rounds = parameters.hasRemaining() && parameters.readBoolean();
         preview = new RemovalPreview(partitioner, removals.rules());
         labeler = new GraphLabeler(worker, partitioner);
         state = new SplitState(
@@ -128,7 +130,7 @@ public final class RemovalProgram implements JobProgram {
         } else {
             PreviewCursor cursor = openCursor(edges, oldVersion, /* skipsMatches= */ false);
             cursor.setEarlierMatchSources(state::hasMatchingEdge);
-            new CatchUpRound(worker, replica, summaries, state, oldVersion, newVersion)
+            new CatchUpRound(worker, replica, summaries, state, oldVersion, newVersion, hasVersion7Rounds)
                     .runRound(partitioner, cursor, next);
         }
     }
