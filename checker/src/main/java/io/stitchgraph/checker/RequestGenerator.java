@@ -47,7 +47,7 @@ final class RequestGenerator {
     private final AtomicLong bulkEdgeCount = new AtomicLong(1);
     private final ReadableVersions versions = new ReadableVersions();
     private final AtomicReferenceArray<@Nullable Edge> recentEdges = new AtomicReferenceArray<>(RECENT_EDGE_COUNT);
-    private final BanPathGenerator banPaths = new BanPathGenerator(BAN_PATH_DEGREE);
+    private final BanPathGenerator banPaths = new BanPathGenerator(BAN_PATH_DEGREE, getGiantKey(CONTENDED_KEY_COUNT));
     private volatile long preloadVersion;
     private volatile long oldestVersion;
 

@@ -32,23 +32,28 @@ public final class BanPathGenerator {
     /** Joins most scenarios into one component with a ban. No search of up to MAX_DEGREE passes it. */
     private static final String SHARED_HUB = "path:hub";
 
+    private static final String SHARED_BAN = "path:ban";
+
     private final int commonDegree;
+    private final String giantKey;
     private final List<Scenario> activeScenarios = new ArrayList<>();
     private final List<Scenario> finishedScenarios = new ArrayList<>();
     private final List<Scenario> loadedScenarios = new ArrayList<>();
     private final List<Scenario> reducedScenarios = new ArrayList<>();
     private int keyCount;
 
-    /** commonDegree is the maxDegree of most searches. */
-    public BanPathGenerator(int commonDegree) {
+    /** commonDegree is the maxDegree of most searches. Most scenarios join the component of giantKey, which should be heavy. */
+    public BanPathGenerator(int commonDegree, String giantKey) {
+        this.giantKey = giantKey;
         this.commonDegree = commonDegree;
     }
 
     /** Returns requests of which each should follow the response to the one before. */
     public synchronized List<Step> createSteps(RandomGenerator random) {
-        if (keyCount == 0) {
-            List<Edge> edges = createLeafEdges(random, SHARED_HUB, MAX_DEGREE + 1);
-            return List.of(new WriteEdges(edges, null), new WriteBans(List.of(SHARED_HUB), true));
+        if (keyCount == 0 || random.nextInt(200) == 0) { // A fault or a removal may have undone the last copy.
+            List<Edge> edges = new ArrayList<>(createLeafEdges(random, SHARED_HUB, MAX_DEGREE));
+            Stream.of(giantKey, SHARED_BAN).forEach(key -> edges.add(createEdge(random, SHARED_HUB, key, "link")));
+            return List.of(new WriteEdges(edges, null), new WriteBans(List.of(SHARED_BAN), true));
         }
         List<Scenario> searched =
                 chooseElement(random, List.of(finishedScenarios, finishedScenarios, loadedScenarios, reducedScenarios));
@@ -140,6 +145,10 @@ public final class BanPathGenerator {
                 addHub(random, edges);
             }
             if (random.nextInt(5) == 0) {
+                // Searches from this start are large, which makes the servers prune.
+                pendingSteps.add(new WriteEdges(createLeafEdges(random, nodes.getFirst(), MAX_DEGREE), null));
+            }
+            if (random.nextInt(5) == 0) {
                 loadEdges.add(edges.remove(random.nextInt(hopCount)));
             }
             addEdgeSteps(random, edges);
@@ -155,7 +164,10 @@ public final class BanPathGenerator {
             String newKey = createKey();
             return random.nextInt(3) == 0
                     ? createSearch(random, List.of(createHop(random, newKey, nodes.getFirst())), newKey)
-                    : createSearch(random, List.of(createHop(random, newKey, newKey)), nodes.getFirst());
+                    : createSearch(
+                            random,
+                            List.of(createHop(random, newKey, random.nextInt(4) == 0 ? newKey : SHARED_HUB)),
+                            nodes.getFirst());
         }
 
         private WriteEdges createSearch(RandomGenerator random, List<Edge> edges, String firstKey) {

@@ -29,7 +29,7 @@ final class BanPathWorkload {
         this.client = client;
         this.random = random;
         searches = new SearchClient(client);
-        generator = new BanPathGenerator(drawElement(random, COMMON_DEGREES));
+        generator = new BanPathGenerator(drawElement(random, COMMON_DEGREES), "node:0");
     }
 
     void startCalls(int sequencesPerSecond) {
