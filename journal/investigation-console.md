@@ -31,3 +31,10 @@ every answer in constant memory: its bans are periodic in the node index, and an
 edges that a version has, so a sample is repeated over pinned listings. That reference trusts `/v1/neighbors`, which the simulation checks.
 
 The scores follow from the generator's constants: three of four rings in the giant have a ban, and as many banned accounts are in no ring.
+
+## Why a step can pass a verdict
+
+The verdict has the hops to the nearest ban, under a limit on degrees. It changes back without a trace near the drawing: an edge between two distant nodes shortens the path at version V, and another makes one of them a hub at V + 1.
+Neither has an event in the feed, and all reads of the drawn nodes are the same before and after. So for any version that the console does not search, there is a history that differs only in that version's verdict.
+A step across a week would need a search at each of its versions, or the servers a standing search for each node. Probing at each unban of the feed would find a part of the cases, at a search for each unban of the whole cluster.
+The verdict that is shown is exact for its version.

@@ -6,8 +6,9 @@
 
 **Cause.** The advice assumed an input that can be read again, without bad rows.
 
-**Fix.** It prints a placeholder for a pipe, and says what to supply or delete first. It still does not run as printed: the pipe's rows are gone, and a range of versions would take the edges of other writers.
+**Fix.** For such an input, `import` reads the new edges of its versions, saves those that it has sent, and names that file. This also spares the edges that were stored before.
+Above 2 million edges, or while a shard is down, it prints a placeholder for the pipe, and says what to supply or delete first. Letting `remove edges` skip bad rows would not have helped a pipe.
 
-**Cost.** None.
+**Cost.** A file with keys in `TMPDIR`, which the advice names.
 
-**Test.** `BanRulesIT.undoOfAPipeWithABadRowSaysWhatItNeeds`
+**Test.** `BanRulesIT`: `undoOfAPipeWithABadRowRemovesOnlyItsNewEdges`, `undoOfAPipeWithABadRowSaysWhatItNeeds`

@@ -14,7 +14,6 @@ import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who may change a restore and the record of a standby, and what a salvage withholds. */
 class BackupAccessTest {
@@ -74,15 +73,44 @@ class BackupAccessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "release 0.6.0 deletes the version, and leaves the lease")
     void forgetsStandbyWhosePromotionTheEarlierReleaseHasRecorded() throws IOException {
         recordStandby("replicate", 10);
 
         server.service.operations.retention = server.service.operations.retention.withStandby("b2", 0);
 
         listStandbys().assertJson("{'standbys':[]}");
+    }
+
+    @Test
+    void keepsStandbyWhoseVersionARetentionHasDroppedBeforeTheStatusShowsIt() throws IOException {
+        recordStandby("replicate", 10);
+        assertThat(post("admin", "/v1/admin/retention", "{'requestId':'r','oldestVersion':15}").status()).isEqualTo(202);
+
+        server.service.operations.retention = server.service.operations.retention.withStandby("b2", 0);
+
+        assertThat(listStandbys().body()).contains("b2");
+    }
+
+    @Test
+    void oneTokenCannotFillTheTable() throws IOException {
+        for (int index = 0; index < 32; index++) {
+            assertThat(post("analyst", "/v1/standbys/record", "{'clusterId':'x" + index + "','version':9}").status())
+                    .isEqualTo(index < 8 ? 200 : 409);
+        }
+
+        assertThat(recordStandby("replicate", 10).status()).isEqualTo(200);
+        assertThat(server.service.operations.retention.standbyVersions()).hasSize(18);
+    }
+
+    @Test
+    void standbyAdvancesInFullTable() throws IOException {
+        recordStandby("replicate", 10);
+        for (int index = 1; index < 32; index++) {
+            assertThat(post("admin", "/v1/standbys/record", "{'clusterId':'x" + index + "','version':9}").status())
+                    .isEqualTo(200);
+        }
+
+        assertThat(recordStandby("replicate", 11).body()).contains("\"version\":11,\"tokenName\":\"replicate\"");
     }
 
     @Test

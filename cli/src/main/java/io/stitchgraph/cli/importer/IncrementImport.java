@@ -46,6 +46,13 @@ final class IncrementImport {
                 }
                 printResult(index < storedCount ? "already had" : "imported", increments.get(index));
             }
+            if (storedCount == increments.size() && increments.getLast().start().version() < status.sourceVersion()) {
+                errorWriter.printf(
+                        "the cluster is a copy of the later version %d, which lacks these changes if restored disks of"
+                                + " the source have lost them; pass the increments up to that version to verify it%n",
+                        status.sourceVersion());
+                errorWriter.flush();
+            }
             if (storedCount == increments.size() && status.state() == ReplicationStatus.State.IMPORTING) {
                 throw new IOException(
                         "the cluster is still read-only, because an import of an increment after version %d is unfinished; run that command again"

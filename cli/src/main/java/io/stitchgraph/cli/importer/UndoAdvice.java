@@ -1,15 +1,22 @@
 package io.stitchgraph.cli.importer;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.cli.ConnectionOptions;
+import io.stitchgraph.client.VersionedEdge;
 import io.stitchgraph.importer.file.InputFiles;
 import io.stitchgraph.importer.write.ClusterWriter;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 
@@ -39,11 +46,20 @@ record UndoAdvice(String connectionArguments, boolean hasBans, PrintWriter write
         if (edgeWriter.getEdgeVersion() <= startVersion) {
             return;
         }
+        String exactEffect =
+                "it removes the edges that this run has added" + (isResumed ? ", but not those of the earlier runs" : "");
         if (edgeWriter.wasOnlyWriter(startVersion)) {
+            printCommand("versions " + (startVersion + 1) + " " + edgeWriter.getEdgeVersion(), exactEffect);
+            return;
+        }
+        boolean isRereadable = !hasBadRows
+                && !inputArguments.contains(PIPE_PLACEHOLDER)
+                && !inputArguments.contains(InputFiles.STANDARD_INPUT);
+        Path file = isRereadable ? null : saveAddedEdges(edgeWriter, startVersion);
+        if (file != null) {
             printCommand(
-                    "versions " + (startVersion + 1) + " " + edgeWriter.getEdgeVersion(),
-                    "it removes the edges that this run has added"
-                            + (isResumed ? ", but not those of the earlier runs" : ""));
+                    "edges " + ConnectionOptions.quoteArgument(file.toString()) + " --verbatim-keys --placeholder-ids ''",
+                    exactEffect + ", from a file that has their keys, so delete that if you do not need it");
         } else {
             printCommand(
                     inputArguments.stream()
@@ -82,6 +98,39 @@ record UndoAdvice(String connectionArguments, boolean hasBans, PrintWriter write
         }
         files.forEach(file -> arguments.add(file.equals(InputFiles.STANDARD_INPUT) ? file : formatPath(Path.of(file))));
         return arguments;
+    }
+
+    /** Returns a new file that only its owner can read, or null if the edges cannot be read or stored. */
+    private static @Nullable Path saveAddedEdges(ClusterWriter edgeWriter, long startVersion) {
+        Path file = null;
+        boolean isComplete = false;
+        try {
+            file = Files.createTempFile("stitchgraph-undo-", ".jsonl.gz");
+            try (JsonGenerator json = new JsonFactory()
+                    .setRootValueSeparator("")
+                    .createGenerator(new GZIPOutputStream(Files.newOutputStream(file)))) {
+                isComplete = edgeWriter.readAddedEdges(startVersion, edge -> writeEdge(json, edge));
+            }
+        } catch (IOException | UncheckedIOException _) {
+            isComplete = false; // The import has succeeded, and its undo then names its input.
+        }
+        if (!isComplete && file != null) {
+            file.toFile().delete();
+        }
+        return isComplete ? file : null;
+    }
+
+    private static void writeEdge(JsonGenerator json, VersionedEdge edge) {
+        try {
+            json.writeStartObject();
+            json.writeStringField("source", edge.source());
+            json.writeStringField("target", edge.target());
+            json.writeStringField("type", edge.type());
+            json.writeEndObject();
+            json.writeRaw('\n');
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A descriptor such as /dev/fd/63 is another file in another process. */

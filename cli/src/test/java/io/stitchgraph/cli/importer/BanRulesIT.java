@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** No command may drop or lift a ban, or lose its time, without saying so. */
@@ -53,7 +55,28 @@ class BanRulesIT extends RestoreTestBase {
     }
 
     @Test
+    void undoOfAPipeWithABadRowRemovesOnlyItsNewEdges() throws Exception {
+        client.writeEdges(List.of(new Edge("account:2", "card:2")));
+
+        Matcher undo = Pattern.compile("remove edges (\\S+) --verbatim-keys --placeholder-ids '' ")
+                .matcher(importPipeBesideOtherWriter(/* admitsExport= */ true));
+
+        assertThat(undo.find()).isTrue();
+        ClusterCommands.runSuccessfully(
+                cluster, "remove", "edges", undo.group(1), "--verbatim-keys", "--placeholder-ids", "", "--yes");
+        Files.delete(Path.of(undo.group(1)));
+        assertThat(readEdges())
+                .containsExactlyInAnyOrder(new Edge("account:2", "card:2"), new Edge("payer:1", "shop:1"));
+    }
+
+    @Test
     void undoOfAPipeWithABadRowSaysWhatItNeeds() throws Exception {
+        assertThat(importPipeBesideOtherWriter(/* admitsExport= */ false))
+                .contains("remove edges INPUT ", "replace INPUT", "first delete the bad rows");
+    }
+
+    /** Returns the standard error. */
+    private String importPipeBesideOtherWriter(boolean admitsExport) throws Exception {
         Path pipe = directory.resolve("pipe");
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
@@ -65,11 +88,12 @@ class BanRulesIT extends RestoreTestBase {
             }
         });
 
-        var result = runIntercepted(
-                path -> !path.equals("/v1/edges") || client.writeEdges(List.of(new Edge("payer:1", "shop:1"))) > 0,
-                pipe.toString());
-
-        assertThat(result.error()).contains("remove edges INPUT ", "replace INPUT", "first delete the bad rows");
+        return runIntercepted(
+                        path -> path.equals("/v1/edges")
+                                ? client.writeEdges(List.of(new Edge("payer:1", "shop:1"))) > 0
+                                : admitsExport || !path.equals("/v1/export"),
+                        pipe.toString())
+                .error();
     }
 
     @Test

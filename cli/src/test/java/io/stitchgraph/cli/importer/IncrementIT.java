@@ -9,6 +9,7 @@ import io.stitchgraph.cli.Main;
 import io.stitchgraph.cli.cluster.Commands;
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.cli.cluster.TestPorts;
+import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.BanOptions;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
@@ -344,6 +345,60 @@ class IncrementIT extends RestoreTestBase {
 
         assertThat(copyClient.readReplication().state()).isEqualTo(ReplicationStatus.State.RESTORED);
         assertThat(runSuccessfully(copy, "import", hours + "/0.jsonl").output()).contains("already had");
+    }
+
+    @Test
+    void reportsPromotionThatHasCancelledARemoval() throws Exception {
+        assertThat(replicateOnce()).isZero();
+        runRemoval(Removal.ofNodes(List.of("account:5"), false));
+        // One operation computes at a time, so these hold the removal back.
+        ReadMode mode = ReadMode.pinned(copyClient.readVersion());
+        IntStream.range(0, 16).forEach(_ -> copyClient.startAudit(mode));
+        CompletableFuture<Integer> exitCode = CompletableFuture.supplyAsync(
+                () -> Main.createCommandLine()
+                        .execute(
+                                "replicate",
+                                "--from=" + cluster.getUrls().getFirst(),
+                                "--to=" + copy.getUrls().getFirst()),
+                Thread::startVirtualThread);
+        while (copyClient.listOperations().stream().noneMatch(operation -> operation.kind().equals("removal"))) {
+            Thread.sleep(5);
+        }
+
+        copyClient.promoteCluster(/* isForced= */ false);
+
+        assertThat(exitCode.get(60, TimeUnit.SECONDS)).isOne();
+        assertThat(client.listStandbys()).isEmpty();
+    }
+
+    @Test
+    void saysWhetherItHasVerifiedAPassedIncrement() {
+        long middleVersion = client.writeEdges(List.of(new Edge("account:40", "card:40")));
+        String first = exportGraph("first.jsonl", "--after-version=" + baseVersion, "--version=" + middleVersion);
+        client.writeEdges(List.of(new Edge("account:41", "card:41")));
+        String second = exportGraph("second.jsonl", "--after-version=" + middleVersion);
+        runSuccessfully(copy, "import", first, second);
+
+        assertThat(runSuccessfully(copy, "import", first).error()).contains("restored disks");
+        assertThat(runSuccessfully(copy, "import", first, second).error()).doesNotContain("restored disks");
+    }
+
+    @Test
+    void appliesBansOfIncrementAfterRetentionHasPassedItsLastWrite() {
+        var start = new IncrementRecord.Start(client.findClusterId(), baseVersion, baseVersion + 1, IncrementPart.ALL);
+        var writer = new IncrementWriter(copyClient, start, _ -> {});
+        writer.beginIncrement(/* isStandby= */ true, 0);
+        long version = copyClient.withImport(writer.getImportId(), () -> 0).writeNodes(List.of("account:bare"));
+        copyClient.awaitOperation(copyClient.startRetention(version).operationId(), _ -> {});
+
+        writer.writeRecord(new BanChange("account:1", false, baseVersion + 1));
+        writer.finishHead();
+
+        assertThat(copyClient
+                        .readComponent("account:1", ReadMode.pinned(writer.getVersion()))
+                        .component()
+                        .banned())
+                .isFalse();
     }
 
     @Test

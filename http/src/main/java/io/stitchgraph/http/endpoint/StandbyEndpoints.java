@@ -7,8 +7,11 @@ import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ImportState;
+import io.stitchgraph.protocol.operation.OperationKind;
+import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.RetentionState;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls with which a source knows how far its standbys have read. Each method runs on the exchange's HTTP thread. */
 record StandbyEndpoints(GraphService service) {
+    /** Keeps one token from filling the table. */
+    private static final int MAX_STANDBYS_PER_TOKEN = 8;
+
     private record Report(String clusterId, long version) {}
 
     void listStandbys(Query query, Exchange exchange) {
@@ -29,13 +35,18 @@ record StandbyEndpoints(GraphService service) {
     }
 
     private void storeReport(Query query, Exchange exchange, StandbyTable table, Report report) {
+        StandbyTable.Standby known = table.findStandby(report.clusterId());
         var standby = new StandbyTable.Standby(
-                report.clusterId(), report.version(), chooseOwner(exchange, table.findStandby(report.clusterId())));
+                report.clusterId(), report.version(), chooseOwner(exchange, known));
         exchange.<ImportState.Status>callService(
                 callback -> service.getImports().readState(query.getTimeoutMillis(), callback), fresh -> {
                     // No erasure would wait for a standby with such a version.
                     Query.checkRange("version", report.version(), 0, fresh.version());
-                    storeEntries(query, exchange, table.createChanges(standby, fresh.version()));
+                    storeEntries(
+                            query,
+                            exchange,
+                            table.createChanges(standby, fresh.version()),
+                            known == null && !exchange.isAdmin() ? standby : null);
                 });
     }
 
@@ -53,7 +64,12 @@ record StandbyEndpoints(GraphService service) {
         return known.tokenName();
     }
 
-    private void storeEntries(Query query, Exchange exchange, SequencedMap<String, Long> changes) {
+    /** newStandby counts toward the limit of its token. That is checked after its lease is stored, so concurrent reports see each other. */
+    private void storeEntries(
+            Query query,
+            Exchange exchange,
+            SequencedMap<String, Long> changes,
+            StandbyTable.@Nullable Standby newStandby) {
         Map.Entry<String, Long> change = changes.pollFirstEntry();
         storeEntry(query, exchange, change.getKey(), change.getValue(), entries -> {
             if (change.getValue() > 0
@@ -64,17 +80,26 @@ record StandbyEndpoints(GraphService service) {
                         "this cluster has the limit of %d standbys; drop one of /v1/standbys by recording version 0 for it"
                                 .formatted(RetentionState.MAX_STANDBY_COUNT / 2));
             }
-            if (changes.isEmpty()) {
-                createTable(exchange, entries, table -> respondWithTable(exchange, table));
+            if (newStandby != null
+                    && change.getValue() >= RetentionState.LEASE_OFFSET
+                    && new StandbyTable(entries, 0, 0).countOtherLeases(newStandby) >= MAX_STANDBYS_PER_TOKEN) {
+                storeEntry(query, exchange, change.getKey(), 0, _ -> {
+                    throw new ApiException(
+                            ApiError.FAILED_PRECONDITION,
+                            "the token %s has the limit of %d standbys; use another token, or drop one of /v1/standbys by recording version 0 for it"
+                                    .formatted(newStandby.tokenName(), MAX_STANDBYS_PER_TOKEN));
+                });
+            } else if (changes.isEmpty()) {
+                createTable(query, exchange, entries, table -> respondWithTable(exchange, table));
             } else {
-                storeEntries(query, exchange, changes);
+                storeEntries(query, exchange, changes, newStandby);
             }
         });
     }
 
     /** Deleting an absent entry is a read. */
     private void readTable(Query query, Exchange exchange, Consumer<StandbyTable> onRead) {
-        storeEntry(query, exchange, "", 0, entries -> createTable(exchange, entries, onRead));
+        storeEntry(query, exchange, "", 0, entries -> createTable(query, exchange, entries, onRead));
     }
 
     private void storeEntry(
@@ -84,13 +109,24 @@ record StandbyEndpoints(GraphService service) {
                 onStored);
     }
 
-    /** The status is expensive in a large cluster, and rarely needed. */
-    private void createTable(Exchange exchange, Map<String, Long> entries, Consumer<StandbyTable> onCreated) {
-        var table = new StandbyTable(entries, 0);
+    /** The status is expensive in a large cluster, and rarely needed. It may lack the last retention, which the root lists. */
+    private void createTable(
+            Query query, Exchange exchange, Map<String, Long> entries, Consumer<StandbyTable> onCreated) {
+        var table = new StandbyTable(entries, 0, 0);
         if (table.hasLeaseWithoutVersion()) {
-            exchange.<Long>callService(
-                    callback -> callback.handleSuccess(service.getStatus().oldestVersion()),
-                    oldestVersion -> onCreated.accept(new StandbyTable(entries, oldestVersion)));
+            exchange.<List<OperationStatus>>callService(
+                    callback -> service.getOperations().listOperations(query.getTimeoutMillis(), callback),
+                    operations -> exchange.<Long>callService(
+                            callback ->
+                                    callback.handleSuccess(service.getStatus().oldestVersion()),
+                            oldestVersion -> onCreated.accept(new StandbyTable(
+                                    entries,
+                                    oldestVersion,
+                                    operations.stream()
+                                            .map(OperationStatus::record)
+                                            .filter(record -> record.getKind() == OperationKind.RETENTION)
+                                            .map(record -> record.definition().version())
+                                            .reduce(oldestVersion, Math::max)))));
         } else {
             onCreated.accept(table);
         }

@@ -9,24 +9,36 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The standbys in the root's entries. Each has two: its reported version under its clusterId, and a <em>lease</em> under its clusterId
- * and its token's name. The lease has the source's version at that report, which the standby cannot pass before its next report. A
- * retention drops the first entry once it passes the reported version, but the standby may be viable until it passes the lease too.
+ * The standbys in the root's entries. Each has two: its reported version under its clusterId, and a <em>lease</em> under its clusterId,
+ * that version and its token's name. The lease has the source's version at that report, which the standby cannot pass before its next
+ * report. A retention drops the first entry once it passes the reported version, but the standby may be viable until it passes the lease
+ * too. If no retention explains a missing first entry, release 0.6.0 has dropped the standby.
  *
- * @param oldestVersion matters only if {@link #hasLeaseWithoutVersion}
+ * @param oldestVersion this cluster's, or a lower one. It matters only if {@link #hasLeaseWithoutVersion}.
+ * @param maxOldestVersion the same, but no lower than it was when entries was read
  */
-record StandbyTable(Map<String, Long> entries, long oldestVersion) {
+record StandbyTable(Map<String, Long> entries, long oldestVersion, long maxOldestVersion) {
     /** tokenName is empty for a cluster without tokens, and for a record of release 0.6.0. */
     record Standby(String clusterId, long version, String tokenName) {}
 
-    private record Lease(String clusterId, String tokenName, long maxVersion) {
+    private record Lease(String clusterId, long reportedVersion, String tokenName, long maxVersion) {
         String getKey() {
-            return clusterId + " " + tokenName;
+            return clusterId + " " + reportedVersion + " " + tokenName;
         }
     }
 
     boolean hasLeaseWithoutVersion() {
         return listLeases().stream().anyMatch(lease -> !entries.containsKey(lease.clusterId()));
+    }
+
+    /** Returns how many other standbys have a lease with the token of standby. */
+    long countOtherLeases(Standby standby) {
+        return listLeases().stream()
+                .filter(lease -> lease.tokenName().equals(standby.tokenName()))
+                .map(Lease::clusterId)
+                .filter(clusterId -> !clusterId.equals(standby.clusterId()))
+                .distinct()
+                .count();
     }
 
     List<Standby> listStandbys() {
@@ -61,28 +73,36 @@ record StandbyTable(Map<String, Long> entries, long oldestVersion) {
      */
     SequencedMap<String, Long> createChanges(Standby standby, long sourceVersion) {
         SequencedMap<String, Long> changes = new LinkedHashMap<>();
-        listLeases().stream()
-                .filter(lease -> isExpired(lease) || lease.clusterId().equals(standby.clusterId()))
+        List<Lease> leases = listLeases();
+        // A standby keeps its lease until it has the next one, unless the table may lack room for both.
+        leases.stream()
+                .filter(lease -> isExpired(lease)
+                        || (lease.clusterId().equals(standby.clusterId())
+                                && entries.size() > RetentionState.MAX_STANDBY_COUNT / 2))
                 .forEach(lease -> changes.put(lease.getKey(), 0L));
         if (standby.version() > 0) {
             changes.put(
-                    new Lease(standby.clusterId(), standby.tokenName(), sourceVersion).getKey(),
+                    new Lease(standby.clusterId(), standby.version(), standby.tokenName(), sourceVersion).getKey(),
                     RetentionState.LEASE_OFFSET + sourceVersion);
         }
+        leases.stream()
+                .filter(lease -> lease.clusterId().equals(standby.clusterId()))
+                .forEach(lease -> changes.putIfAbsent(lease.getKey(), 0L));
         changes.put(standby.clusterId(), standby.version());
         return changes;
     }
 
     private boolean isExpired(Lease lease) {
-        return !entries.containsKey(lease.clusterId()) && lease.maxVersion() < oldestVersion;
+        return !entries.containsKey(lease.clusterId())
+                && (lease.maxVersion() < oldestVersion || lease.reportedVersion() >= maxOldestVersion);
     }
 
     private List<Lease> listLeases() {
         return entries.entrySet().stream()
                 .filter(entry -> entry.getValue() >= RetentionState.LEASE_OFFSET)
                 .map(entry -> {
-                    String[] fields = entry.getKey().split(" ", 2);
-                    return new Lease(fields[0], fields[1], entry.getValue() - RetentionState.LEASE_OFFSET);
+                    String[] fields = entry.getKey().split(" ", 3);
+                    return new Lease(fields[0], Long.parseLong(fields[1]), fields[2], entry.getValue() - RetentionState.LEASE_OFFSET);
                 })
                 .toList();
     }

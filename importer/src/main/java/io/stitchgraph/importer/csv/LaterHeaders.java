@@ -33,6 +33,12 @@ final class LaterHeaders {
     private long wordRowCount;
     private @Nullable Row firstWordRow;
 
+    /** The first row that resembles a header, and that is data only if other rows have words for keys too. */
+    private @Nullable Row firstNameRow;
+
+    private boolean hasLiteralKey;
+    private boolean hasWordKeys;
+
     LaterHeaders(TableSample table, ColumnMapping mapping, InputOptions options) {
         this.table = table;
         this.mapping = mapping;
@@ -69,7 +75,11 @@ final class LaterHeaders {
         } else if (cells.size() > table.width() && endsWithNames(cells, table.width() - 1)) {
             throw createError(row, "pass each file as an argument of its own");
         } else if (row.fields().stream().noneMatch(FieldShapes::isLiteral)) {
-            checkNames(row, cells);
+            if (!checkNames(row, cells)) {
+                hasWordKeys = true;
+            } else if (firstNameRow == null) {
+                firstNameRow = row;
+            }
             countWordRow(row);
         }
         return false;
@@ -83,6 +93,12 @@ final class LaterHeaders {
                     "cannot tell whether " + firstWordRow.fields() + " is data or another header; remove the line or"
                             + " split the file there, or pass " + (names.isEmpty() ? "--no-header" : "--header")
                             + " if it is data");
+        }
+        if (firstNameRow != null && hasLiteralKey && !hasWordKeys) {
+            throw createError(
+                    firstNameRow,
+                    "split the file before this line, or import it from a file of its own, with --no-header and"
+                            + " --verbatim-keys, if it is data");
         }
     }
 
@@ -106,6 +122,7 @@ final class LaterHeaders {
             idCount += isLiteral || FieldShapes.hasDigit(cell) ? 1 : 0;
         }
         idRowCount += literalCount > 0 && idCount > 1 ? 1 : 0;
+        hasLiteralKey |= literalCount > 0;
         return literalCount > 0;
     }
 
@@ -152,7 +169,8 @@ final class LaterHeaders {
                         >= 2;
     }
 
-    private void checkNames(Row row, List<String> cells) throws InputException {
+    /** Throws if row is a header. Returns true if it is one unless the table has words for keys. */
+    private boolean checkNames(Row row, List<String> cells) throws InputException {
         if (cells.size() > 1 && cells.size() == names.size() && cells.containsAll(names)) {
             throw createError(row, "split the file before this line");
         }
@@ -181,5 +199,6 @@ final class LaterHeaders {
                     (Boolean.FALSE.equals(options.hasHeader) ? "omit --no-header" : "split the file before this line")
                             + ", or pass --verbatim-keys if it is data");
         }
+        return hasMovedName || hasNames || (keyNameCount == mapping.keys().size() && !names.isEmpty() && options.hasHeader == null);
     }
 }

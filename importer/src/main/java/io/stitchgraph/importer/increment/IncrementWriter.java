@@ -1,6 +1,8 @@
 package io.stitchgraph.importer.increment;
 
 import io.stitchgraph.client.BanChange;
+import io.stitchgraph.client.BanOptions;
+import io.stitchgraph.client.BanResult;
 import io.stitchgraph.client.BareNode;
 import io.stitchgraph.client.Block;
 import io.stitchgraph.client.Edge;
@@ -154,7 +156,7 @@ public final class IncrementWriter {
                 .flatMap(group -> splitIntoBatches(group.getValue()).map(nodes -> Map.entry(group.getKey(), nodes)))
                 .gather(Gatherers.mapConcurrent(
                         MAX_CONCURRENT_BAN_REQUESTS,
-                        batch -> client.changeBans(batch.getValue(), banned, basedOnVersion, batch.getKey())))
+                        batch -> changeBans(batch.getValue(), banned, basedOnVersion, batch.getKey())))
                 .forEach(result -> {
                     if (!result.skippedNodes().isEmpty()) {
                         throw new IllegalStateException("the cluster has skipped %d ban changes of the increment"
@@ -162,6 +164,18 @@ public final class IncrementWriter {
                     }
                     observeVersion(result.version());
                 });
+    }
+
+    /** A retention may pass basedOnVersion. Any later version is as safe, because only this import can write. */
+    private BanResult changeBans(List<String> nodes, boolean banned, long basedOnVersion, BanOptions options) {
+        try {
+            return client.changeBans(nodes, banned, basedOnVersion, options);
+        } catch (StitchgraphException failure) {
+            if (failure.getCode() != ErrorCode.VERSION_EXPIRED) {
+                throw failure;
+            }
+            return client.changeBans(nodes, banned, client.readVersion(), options);
+        }
     }
 
     private synchronized void addBareNode(String node) {

@@ -32,6 +32,9 @@ final class RemovalWriter {
     /** The part of an error that names the limit for removals. */
     private static final String LIMIT_ERROR = "left for removals and blocks";
 
+    /** The part of the error of a removal that a promotion has cancelled. */
+    private static final String ENDED_ERROR = "has ended its increment";
+
     /** The root admits a removal by the servers' health reports, which they send twice a second. */
     private static final Duration REPORT_DELAY = Duration.ofMillis(1500);
 
@@ -141,8 +144,11 @@ final class RemovalWriter {
             removeItems(items.subList(0, items.size() / 2), createRemoval, listFields);
             removeItems(items.subList(items.size() / 2, items.size()), createRemoval, listFields);
         } else {
-            throw new IllegalStateException(
-                    "the removal %s has failed: %s".formatted(ended.operationId(), ended.error()));
+            String message = "the removal %s has failed: %s".formatted(ended.operationId(), ended.error());
+            // A promotion cancels the removals before it changes the state, so only a further attempt can see it.
+            throw message.contains(ENDED_ERROR)
+                    ? new StitchgraphException(ErrorCode.UNAVAILABLE, message)
+                    : new IllegalStateException(message);
         }
     }
 

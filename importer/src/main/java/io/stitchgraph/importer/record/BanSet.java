@@ -66,6 +66,11 @@ public final class BanSet {
     private final Map<String, State> states = new LinkedHashMap<>();
     private final Map<String, BanChange> openExportChanges = new LinkedHashMap<>();
 
+    /** Returns true if change is the last one of its node in the open export. */
+    boolean hasExportChange(BanChange change) {
+        return change.equals(openExportChanges.get(change.node()));
+    }
+
     /** A change from an export counts once {@link #closeExport} has followed it. */
     void addChange(BanChange change, boolean isFromExport) {
         if (isFromExport) {

@@ -42,10 +42,15 @@ public final class ExportSummary {
     /** Notes a last line, whether or not it is valid. */
     public void addLastLine(boolean isOfSalvage) {
         hasLastLine = true;
-        isSalvage = isOfSalvage;
+        isSalvage |= isOfSalvage;
     }
 
-    /** A salvage is no version of its cluster. Those of releases before 0.7.0 do not say what they are. */
+    /** Only a salvage repeats a ban, which it does for each one that no version has. */
+    void addRepeatedBanLine() {
+        isSalvage = true;
+    }
+
+    /** A salvage is no version of its cluster. Those of releases before 0.7.0 show it only by a repeated ban. */
     public boolean isSalvage() {
         return isSalvage;
     }

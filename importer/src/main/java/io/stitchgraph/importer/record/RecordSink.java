@@ -169,6 +169,9 @@ public final class RecordSink {
             }
             boolean isFromExport = exports.isInsideFile() && change.version() > 0;
             hasRecordOutsideExport |= !isFromExport;
+            if (isFromExport && bans.hasExportChange(change)) {
+                exports.getOpenFile().addRepeatedBanLine();
+            }
             bans.addChange(change, isFromExport);
         }
     }

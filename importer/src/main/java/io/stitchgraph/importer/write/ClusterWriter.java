@@ -10,6 +10,7 @@ import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.SearchOptions;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.client.VersionedEdge;
 import io.stitchgraph.importer.column.InputOptions;
 import io.stitchgraph.importer.record.BanSet;
 import io.stitchgraph.importer.record.RecordSink;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -276,9 +278,19 @@ public final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseab
         return edgeVersion;
     }
 
-    /** Returns true only if no other writer has added an edge after startVersion, up to {@link #getEdgeVersion}. Call it once. */
+    /** Returns true only if no other writer has added an edge after startVersion, up to {@link #getEdgeVersion}. */
     public boolean wasOnlyWriter(long startVersion) {
-        return importedEdges.containsAllNewEdges(client, startVersion, edgeVersion);
+        return importedEdges.readNewEdges(client, startVersion, edgeVersion, (_, isImported) -> isImported);
+    }
+
+    /** Passes the edges of this run that are new after startVersion. Returns false if it may have omitted some. */
+    public boolean readAddedEdges(long startVersion, Consumer<VersionedEdge> consumer) {
+        return importedEdges.readNewEdges(client, startVersion, edgeVersion, (edge, isImported) -> {
+            if (isImported) {
+                consumer.accept(edge);
+            }
+            return true;
+        });
     }
 
     @Override

@@ -9,12 +9,17 @@ import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.client.VersionedEdge;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers a hash of each edge of an import, to tell its new edges from those of other writers. Owned by one thread. */
 final class ImportedEdges {
-    /** Bounds the memory, at 8 bytes for each edge, and the time of {@link #containsAllNewEdges}. */
+    /** Bounds the memory, at 8 bytes for each edge, and the time of {@link #readNewEdges}. */
     private static final int MAX_EDGE_COUNT = 2_000_000;
+
+    /** Bounds that time beside heavy traffic. */
+    private static final int MAX_READ_COUNT = 5 * MAX_EDGE_COUNT;
 
     /** The read needs every shard, and the import, which has succeeded, must not wait long for one that is down. */
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
@@ -23,6 +28,7 @@ final class ImportedEdges {
 
     private final LongStream.Builder hashes = LongStream.builder();
     private long edgeCount;
+    private long @Nullable [] sortedHashes;
 
     void addEdge(Edge edge) {
         if (++edgeCount <= MAX_EDGE_COUNT) {
@@ -31,19 +37,25 @@ final class ImportedEdges {
     }
 
     /**
-     * Returns true only if the cluster shows that each edge that is new after afterVersion, up to toVersion, is one of
-     * these. Call it once.
+     * Passes each edge that is new after afterVersion, up to toVersion, and whether it is one of these, until visitor returns false.
+     * Returns true only if it has passed them all. No edge may be added afterwards.
      */
-    boolean containsAllNewEdges(StitchgraphClient client, long afterVersion, long toVersion) {
+    boolean readNewEdges(
+            StitchgraphClient client, long afterVersion, long toVersion, BiPredicate<VersionedEdge, Boolean> visitor) {
         if (edgeCount > MAX_EDGE_COUNT) {
             return false;
         }
-        long[] sortedHashes = hashes.build().sorted().toArray();
+        if (sortedHashes == null) {
+            sortedHashes = hashes.build().sorted().toArray();
+        }
         try (ExportReader records = client.withTimeout(READ_TIMEOUT)
                 .openIncrement(afterVersion, null, IncrementPart.TAIL, ReadMode.pinned(toVersion))) {
-            while (records.hasNext()) {
-                if (records.next() instanceof VersionedEdge edge
-                        && Arrays.binarySearch(sortedHashes, hashEdge(edge.source(), edge.target(), edge.type())) < 0) {
+            for (long readCount = 0; records.hasNext(); readCount++) {
+                if (readCount == MAX_READ_COUNT
+                        || (records.next() instanceof VersionedEdge edge
+                                && !visitor.test(
+                                        edge,
+                                        Arrays.binarySearch(sortedHashes, hashEdge(edge.source(), edge.target(), edge.type())) >= 0))) {
                     return false;
                 }
             }

@@ -36,6 +36,15 @@ class ExportInputTest extends InputTestBase {
     }
 
     @Test
+    void recognizesUnmarkedSalvageByRepeatedBan() throws IOException {
+        String salvage = EXPORT.lines().findFirst().orElseThrow() + "\n" + EXPORT;
+
+        RecordSink sink = parseFiles(List.of(writeFile("backup", EXPORT), writeFile("salvage", salvage)));
+
+        assertThat(sink.getExports().getCompleteFiles()).map(file -> file.isSalvage()).containsExactly(false, true);
+    }
+
+    @Test
     void readsExportThatAShellHasTranscoded() throws IOException {
         parseBytes(EXPORT.getBytes(UTF_16), "--encoding=UTF-16");
 

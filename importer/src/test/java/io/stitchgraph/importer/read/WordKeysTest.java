@@ -85,6 +85,8 @@ class WordKeysTest extends InputTestBase {
             user,role¶ann,admin¶bob_jones,user => --bans --node-column=user => ann bob_jones
             user,role,reason¶ann,admin,card¶bob,user,email => --bans --node-column=user => ann bob
             source,target¶ann,Amazon¶bob,Target => --header => ann-Amazon bob-Target
+            user¶1¶device¶77 => --bans --header => 1 device 77
+            card_id => --bans --no-header --verbatim-keys => card_id
             """)
     void acceptsValueThatEqualsColumnName(String table, String arguments, String expectedRecords) throws IOException {
         RecordSink sink = parseCase(table, arguments);
@@ -97,6 +99,9 @@ class WordKeysTest extends InputTestBase {
     @CsvSource(delimiterString = "=>", textBlock = """
             source,target¶ann,bob¶target,source => --header --verbatim-keys
             source,target¶ann,bob¶source,dst => --header
+            account_id¶1¶2.0¶card_id¶77 => --bans --verbatim-keys
+            user¶1¶2¶3¶device¶77 => --bans
+            account_id,card_id¶1,2¶device_id,account_id¶77,5 => --header --verbatim-keys --source-prefix=a: --target-prefix=c:
             source,target¶account:1,card:1¶source,country¶account:3,DE => --source-column=source
             account_id,reason¶acct_1,abuse¶account_id,banned¶acct_2,false => --bans --node-column=account_id
             account_id,reason¶note,account_id¶abuse,5003 => --bans --node-column=account_id

@@ -187,7 +187,7 @@ public record ImportState(
         if (mode == Mode.NONE) {
             return isEmpty && begin.afterVersion() == 0
                     ? null
-                    : "this cluster %s, and is no restore of one export of cluster %s%s without any other write"
+                    : "this cluster %s, and is no restore of one export of cluster %s%s without any other write; a restore by the import of release 0.6.0 does not count"
                             .formatted(
                                     isEmpty ? "is empty" : "has nodes or blocks",
                                     begin.clusterId(),
