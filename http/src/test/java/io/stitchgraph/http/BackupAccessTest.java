@@ -84,7 +84,9 @@ class BackupAccessTest {
     @Test
     void keepsStandbyWhoseVersionARetentionHasDroppedBeforeTheStatusShowsIt() throws IOException {
         recordStandby("replicate", 10);
-        assertThat(post("admin", "/v1/admin/retention", "{'requestId':'r','oldestVersion':15}").status()).isEqualTo(202);
+        assertThat(post("admin", "/v1/admin/retention", "{'requestId':'r','oldestVersion':15}")
+                        .status())
+                .isEqualTo(202);
 
         server.service.operations.retention = server.service.operations.retention.withStandby("b2", 0);
 
@@ -94,7 +96,8 @@ class BackupAccessTest {
     @Test
     void oneTokenCannotFillTheTable() throws IOException {
         for (int index = 0; index < 32; index++) {
-            assertThat(post("analyst", "/v1/standbys/record", "{'clusterId':'x" + index + "','version':9}").status())
+            assertThat(post("analyst", "/v1/standbys/record", "{'clusterId':'x" + index + "','version':9}")
+                            .status())
                     .isEqualTo(index < 8 ? 200 : 409);
         }
 
@@ -106,7 +109,8 @@ class BackupAccessTest {
     void standbyAdvancesInFullTable() throws IOException {
         recordStandby("replicate", 10);
         for (int index = 1; index < 32; index++) {
-            assertThat(post("admin", "/v1/standbys/record", "{'clusterId':'x" + index + "','version':9}").status())
+            assertThat(post("admin", "/v1/standbys/record", "{'clusterId':'x" + index + "','version':9}")
+                            .status())
                     .isEqualTo(200);
         }
 

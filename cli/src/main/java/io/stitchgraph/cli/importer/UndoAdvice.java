@@ -46,8 +46,8 @@ record UndoAdvice(String connectionArguments, boolean hasBans, PrintWriter write
         if (edgeWriter.getEdgeVersion() <= startVersion) {
             return;
         }
-        String exactEffect =
-                "it removes the edges that this run has added" + (isResumed ? ", but not those of the earlier runs" : "");
+        String exactEffect = "it removes the edges that this run has added"
+                + (isResumed ? ", but not those of the earlier runs" : "");
         if (edgeWriter.wasOnlyWriter(startVersion)) {
             printCommand("versions " + (startVersion + 1) + " " + edgeWriter.getEdgeVersion(), exactEffect);
             return;
@@ -58,7 +58,8 @@ record UndoAdvice(String connectionArguments, boolean hasBans, PrintWriter write
         Path file = isRereadable ? null : saveAddedEdges(edgeWriter, startVersion);
         if (file != null) {
             printCommand(
-                    "edges " + ConnectionOptions.quoteArgument(file.toString()) + " --verbatim-keys --placeholder-ids ''",
+                    "edges " + ConnectionOptions.quoteArgument(file.toString())
+                            + " --verbatim-keys --placeholder-ids ''",
                     exactEffect + ", from a file that has their keys, so delete that if you do not need it");
         } else {
             printCommand(

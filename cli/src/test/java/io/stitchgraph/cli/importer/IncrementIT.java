@@ -361,7 +361,8 @@ class IncrementIT extends RestoreTestBase {
                                 "--from=" + cluster.getUrls().getFirst(),
                                 "--to=" + copy.getUrls().getFirst()),
                 Thread::startVirtualThread);
-        while (copyClient.listOperations().stream().noneMatch(operation -> operation.kind().equals("removal"))) {
+        while (copyClient.listOperations().stream()
+                .noneMatch(operation -> operation.kind().equals("removal"))) {
             Thread.sleep(5);
         }
 

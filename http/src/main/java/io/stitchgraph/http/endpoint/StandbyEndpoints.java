@@ -36,8 +36,7 @@ record StandbyEndpoints(GraphService service) {
 
     private void storeReport(Query query, Exchange exchange, StandbyTable table, Report report) {
         StandbyTable.Standby known = table.findStandby(report.clusterId());
-        var standby = new StandbyTable.Standby(
-                report.clusterId(), report.version(), chooseOwner(exchange, known));
+        var standby = new StandbyTable.Standby(report.clusterId(), report.version(), chooseOwner(exchange, known));
         exchange.<ImportState.Status>callService(
                 callback -> service.getImports().readState(query.getTimeoutMillis(), callback), fresh -> {
                     // No erasure would wait for a standby with such a version.

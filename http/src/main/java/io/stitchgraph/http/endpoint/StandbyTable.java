@@ -102,7 +102,11 @@ record StandbyTable(Map<String, Long> entries, long oldestVersion, long maxOldes
                 .filter(entry -> entry.getValue() >= RetentionState.LEASE_OFFSET)
                 .map(entry -> {
                     String[] fields = entry.getKey().split(" ", 3);
-                    return new Lease(fields[0], Long.parseLong(fields[1]), fields[2], entry.getValue() - RetentionState.LEASE_OFFSET);
+                    return new Lease(
+                            fields[0],
+                            Long.parseLong(fields[1]),
+                            fields[2],
+                            entry.getValue() - RetentionState.LEASE_OFFSET);
                 })
                 .toList();
     }

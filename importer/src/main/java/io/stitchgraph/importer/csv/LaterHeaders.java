@@ -199,6 +199,8 @@ final class LaterHeaders {
                     (Boolean.FALSE.equals(options.hasHeader) ? "omit --no-header" : "split the file before this line")
                             + ", or pass --verbatim-keys if it is data");
         }
-        return hasMovedName || hasNames || (keyNameCount == mapping.keys().size() && !names.isEmpty() && options.hasHeader == null);
+        return hasMovedName
+                || hasNames
+                || (keyNameCount == mapping.keys().size() && !names.isEmpty() && options.hasHeader == null);
     }
 }

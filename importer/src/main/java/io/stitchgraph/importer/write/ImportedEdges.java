@@ -55,7 +55,10 @@ final class ImportedEdges {
                         || (records.next() instanceof VersionedEdge edge
                                 && !visitor.test(
                                         edge,
-                                        Arrays.binarySearch(sortedHashes, hashEdge(edge.source(), edge.target(), edge.type())) >= 0))) {
+                                        Arrays.binarySearch(
+                                                        sortedHashes,
+                                                        hashEdge(edge.source(), edge.target(), edge.type()))
+                                                >= 0))) {
                     return false;
                 }
             }

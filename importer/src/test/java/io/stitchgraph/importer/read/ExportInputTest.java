@@ -41,7 +41,9 @@ class ExportInputTest extends InputTestBase {
 
         RecordSink sink = parseFiles(List.of(writeFile("backup", EXPORT), writeFile("salvage", salvage)));
 
-        assertThat(sink.getExports().getCompleteFiles()).map(file -> file.isSalvage()).containsExactly(false, true);
+        assertThat(sink.getExports().getCompleteFiles())
+                .map(file -> file.isSalvage())
+                .containsExactly(false, true);
     }
 
     @Test
