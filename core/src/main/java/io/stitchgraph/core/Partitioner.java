@@ -46,6 +46,23 @@ public final class Partitioner {
         return (int) (((hash & 0xFFFFFF) * shardCount) >>> 24);
     }
 
+    /**
+     * Returns 32 bits of hash that nearly identify a key within its shard. They are the first 18 and those that {@code HashIndex} takes for
+     * the tag and the bucket, so that it can find the key.
+     */
+    public static int getFingerprint(long hash) {
+        return (int) (hash >>> 46 << 14 | (hash >>> 24 & 0xFF) << 6 | (hash & 0x3F));
+    }
+
+    /** Returns the hash with fingerprint whose other bits are those of otherBits. */
+    public static long expandFingerprint(int fingerprint, long otherBits) {
+        long mask = -1L << 46 | 0xFFL << 24 | 0x3F;
+        return (otherBits & ~mask)
+                | (long) (fingerprint >>> 14) << 46
+                | (fingerprint >>> 6 & 0xFFL) << 24
+                | (fingerprint & 0x3F);
+    }
+
     public int getShard(byte[] key) {
         return getShard(hashKey(key));
     }

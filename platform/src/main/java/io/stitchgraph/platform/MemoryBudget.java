@@ -91,6 +91,26 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 32 / Math.max(4, gatewayCount);
     }
 
+    /** Returns the bound on the table of the ball filter. The server that builds a new one has two meanwhile. */
+    public long getBallTableBytes() {
+        return heapBytes / 10;
+    }
+
+    /** Returns the bound on the last segments of the ball filter's log. */
+    public long getBallLogBytes() {
+        return heapBytes / 256;
+    }
+
+    /** Returns the size of the queues of a job for the ball filter from which it first empties the longest. */
+    public long getBallQueueBytes() {
+        return heapBytes / 64;
+    }
+
+    /** Returns the sum of the lists of recently changed nodes that the shard replicas keep for the ball filter. */
+    public long getRecentSourceBytes() {
+        return heapBytes / 64;
+    }
+
     /** Returns the bound on all copies of the rules of removals and of the blocks. */
     public long getRuleBytes() {
         return heapBytes / 8;

@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.audit.AuditJob;
 import io.stitchgraph.protocol.audit.AuditSource;
 import io.stitchgraph.protocol.backfill.Backfill;
+import io.stitchgraph.protocol.ball.BallFilter;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.PlacementGossip;
@@ -31,6 +32,7 @@ import io.stitchgraph.protocol.job.WorkerPlanner;
 import io.stitchgraph.protocol.link.FrameRouter;
 import io.stitchgraph.protocol.load.BulkLoads;
 import io.stitchgraph.protocol.loop.GatewayLoops;
+import io.stitchgraph.protocol.message.BallMessage;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.JobMessage;
@@ -83,6 +85,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final ReadVersions readVersions;
     private final Gateway gateway;
     private final GatewayLoops gatewayLoops;
+    private final BallFilter ballFilter;
     private final LocalReplicas replicas;
     private final RecoveryEpochsFilter recoveryEpochsFilter;
     private final Migration migration;
@@ -114,11 +117,17 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         gossip = new PlacementGossip(context);
         readVersions = new ReadVersions(context, rootLink);
         gateway = new Gateway(context, readVersions, this);
-        gatewayLoops = new GatewayLoops(context, gateway, readVersions, this::acceptsWrites, this::findServingShard);
+        gatewayLoops = new GatewayLoops(
+                context, gateway, readVersions, this::acceptsWrites, this::findServingShard, this::addBallDemands);
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(
                 context, foundingPlacement, host, rootLink, gateway.getGroupCaller(), this::getMaxRebuildBytes);
+        ballFilter = new BallFilter(
+                context,
+                gateway.getGroupCaller(),
+                () -> replicas.getShards().values().forEach(ShardReplica::recordChanges),
+                gatewayLoops::publishBall);
         migration = new Migration(context, replicas, gateway.getOperations());
         upgrade = new RollingUpgrade(context, rootLink);
         recoveryEpochsFilter = new RecoveryEpochsFilter(context, replicas);
@@ -264,6 +273,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         gatewayLoops.collectCounts();
         Map<String, Long> gauges = gateway.getGauges();
         gauges.merge("in_flight_edges", gatewayLoops.sumWriteCostInFlight(), Long::sum);
+        ballFilter.addGauges(gauges);
         gauges.put("min_cluster_version", (long) upgrade.getRange().min());
         return new StatusReporter(context, replicas, rootLink, monitor, router).getStatus(gauges);
     }
@@ -316,6 +326,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         return shard == null ? null : shard.publishNeighborhoods();
     }
 
+    @Override
+    public void addBallDemands(List<BallMessage.Demand> demands) {
+        ballFilter.addDemands(demands);
+    }
+
     private void registerHandlers() {
         RootRoutes.registerHandlers(messageRouter, replicas::getRoot);
         ShardRoutes.registerHandlers(messageRouter, this::findServingShard);
@@ -325,6 +340,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 ReadVersionMessage.class,
                 (senderId, message) -> gateway.runEvent(() -> readVersions.handleMessage(senderId, message)));
         replicas.registerHandlers(messageRouter);
+        ballFilter.registerHandlers(messageRouter);
         migration.registerHandlers(messageRouter);
         upgrade.registerHandlers(messageRouter);
         rootLink.registerHandlers(messageRouter);
@@ -370,6 +386,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
         gateway.handleVersionUpdate(versionUpdate);
         gatewayLoops.handleVersionUpdate(versionUpdate);
+        ballFilter.handleVersionUpdate(versionUpdate);
         for (ShardUpdate update : versionUpdate.shardUpdates()) {
             ShardReplica shard = findServingShard(update.shardId());
             if (shard != null) {

@@ -2,6 +2,7 @@ package io.stitchgraph.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.platform.Knobs;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,7 +24,9 @@ final class BanPathTest {
     @MethodSource("listSeeds")
     void matchesOracle(long seed) {
         var random = new SplittableRandom(seed);
-        var script = new ScriptedCluster(seed, random.nextInt(3, 7), random.nextInt(2, 7), 25, 4096);
+        Knobs knobs = (name, minValue, defaultValue) ->
+                name.equals("ballMinSearchCount") || name.equals("unprunedReadCount") ? minValue : defaultValue;
+        var script = new ScriptedCluster(seed, random.nextInt(3, 7), random.nextInt(2, 7), 25, 4096, knobs);
         var workload = new Workload(script.cluster, script.client, random.split());
         var operations = new OperationWorkload(script.cluster, script.client, workload, random.split(), List.of());
         var removals =
@@ -48,5 +51,6 @@ final class BanPathTest {
 
         script.recoverAndAudit();
         assertThat(script.getCounter("searches")).isGreaterThan(1000);
+        assertThat(script.getCounter("pruned_searches")).isGreaterThan(100);
     }
 }

@@ -72,7 +72,7 @@ final class ReadWindowTest {
     }
 
     private void startCluster(int serverCount) {
-        script = new ScriptedCluster(1, serverCount, serverCount, 25, 4096);
+        script = new ScriptedCluster(1, serverCount, serverCount, 25, 4096, ScriptedCluster.WITHOUT_BALL_FILTER);
     }
 
     /** The component's ban is three hops from center. */

@@ -27,6 +27,10 @@ final class ScriptedCluster {
 
     final GraphCluster cluster;
     final RecordingClient client;
+    /** All searches then run as they do until the ball filter is built. */
+    static final Knobs WITHOUT_BALL_FILTER =
+            (name, _, defaultValue) -> name.equals("ballMinSearchCount") ? Integer.MAX_VALUE : defaultValue;
+
     /** The version of the empty graph, with which the cluster began. */
     final long firstVersion;
 
@@ -35,15 +39,22 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(long seed, int serverCount, int shardCount, int relayThreshold, int windowEntryCount) {
-        this(new ClusterSettings(
-                seed,
-                shardCount,
-                GraphCluster.createAddresses(serverCount),
-                windowEntryCount,
-                8,
-                4096,
-                relayThreshold,
-                0));
+        this(seed, serverCount, shardCount, relayThreshold, windowEntryCount, Knobs.DEFAULTS);
+    }
+
+    ScriptedCluster(long seed, int serverCount, int shardCount, int relayThreshold, int windowEntryCount, Knobs knobs) {
+        this(
+                new ClusterSettings(
+                        seed,
+                        shardCount,
+                        GraphCluster.createAddresses(serverCount),
+                        windowEntryCount,
+                        8,
+                        4096,
+                        relayThreshold,
+                        0),
+                0,
+                knobs);
     }
 
     ScriptedCluster(ClusterSettings settings) {

@@ -58,7 +58,7 @@ final class ScriptedRemovals {
         this(seed, new ScriptedCluster(seed, serverCount, shardCount, 25, windowEntryCount));
     }
 
-    private ScriptedRemovals(long seed, ScriptedCluster script) {
+    ScriptedRemovals(long seed, ScriptedCluster script) {
         this.script = script;
         client = script.client;
         caller = new OperationCaller(script.cluster, client, new SplittableRandom(seed));

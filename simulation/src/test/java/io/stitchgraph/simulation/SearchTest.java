@@ -28,7 +28,7 @@ final class SearchTest {
     private static final long TIMEOUT_MILLIS = RecordingClient.DEFAULT_TIMEOUT_MILLIS;
     private static final ReadMode STALE = new ReadMode.Stale(3000);
 
-    private final ScriptedCluster script = new ScriptedCluster(1, 6, 4, 25, 4096);
+    private final ScriptedCluster script = new ScriptedCluster(1, 6, 4, 25, 4096, ScriptedCluster.WITHOUT_BALL_FILTER);
     private final SearchClient searches = new SearchClient(script.client);
 
     @AfterEach

@@ -8,7 +8,9 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one version changed, on every shard, with hashes in place of keys. It turns facts about a node at the
@@ -18,9 +20,13 @@ import java.util.List;
  * bytes   summaries: varint(label) varint(size) varint(bannedCount)
  * bytes   links: varint(absorbed label) varint(label)
  * bytes   keys: int(hash) varint(label of a new node, or NONE for a ban change)
+ * [bytes  bans: varint(shardId) int(fingerprint) boolean(isBanned)]   absent if empty, and from release 0.6.0, which ignores it
  * </pre>
  */
 public final class ChangeDigest {
+    /** A change of a node's ban state. */
+    public record BanRecord(int shardId, int fingerprint, boolean isBanned) {}
+
     // The kinds of records.
     private static final int SUMMARY = 1;
     private static final int LINK = 2;
@@ -73,6 +79,7 @@ public final class ChangeDigest {
         var summaries = new ByteWriter();
         var links = new ByteWriter();
         var keys = new ByteWriter();
+        var bans = new ByteWriter(0);
         var batch = new DeltaBatch(partitioner.getShardCount());
         for (byte[] deltas : shardDeltas) {
             batch.beginVersion();
@@ -89,10 +96,16 @@ public final class ChangeDigest {
                                     .writeVarint(batch.bannedCounts[index]);
                         case DeltaWriter.LINK ->
                             links.writeVarint(batch.values[index]).writeVarint(label);
-                        default ->
-                            keys.writeInt(shortenHash(
-                                            partitioner.hashKey(deltas, batch.offsets[index], batch.lengths[index])))
+                        default -> {
+                            long keyHash = partitioner.hashKey(deltas, batch.offsets[index], batch.lengths[index]);
+                            keys.writeInt(shortenHash(keyHash))
                                     .writeVarint(batch.kinds[index] == DeltaWriter.NODE ? label : Labels.NONE);
+                            if (batch.kinds[index] == DeltaBatch.BAN_CHANGE) {
+                                bans.writeVarint(partitioner.getShard(keyHash))
+                                        .writeInt(Partitioner.getFingerprint(keyHash))
+                                        .writeBoolean(batch.bannedCounts[index] != 0);
+                            }
+                        }
                     }
                 }
             }
@@ -101,7 +114,22 @@ public final class ChangeDigest {
         for (ByteWriter section : List.of(summaries, links, keys)) {
             digest.writeBytes(section.getArray(), 0, section.getLength());
         }
-        return digest;
+        return bans.getLength() == 0 ? digest : digest.writeBytes(bans.getArray(), 0, bans.getLength());
+    }
+
+    /** Returns the ban changes of a digest, or null if it is empty or lists none. */
+    public static @Nullable List<BanRecord> readBanRecords(ByteReader digest) {
+        for (int section = 0; section < 3 && digest.hasRemaining(); section++) {
+            digest.readSlice();
+        }
+        if (!digest.hasRemaining()) {
+            return null;
+        }
+        List<BanRecord> records = new ArrayList<>();
+        for (ByteReader bans = digest.readSlice(); bans.hasRemaining(); ) {
+            records.add(new BanRecord(bans.readVarint32(), bans.readInt(), bans.readBoolean()));
+        }
+        return records;
     }
 
     /**

@@ -8,6 +8,7 @@ import io.stitchgraph.core.memory.HashIndex;
 import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.Prefetcher;
 import io.stitchgraph.platform.Memory;
+import java.util.function.Consumer;
 
 /**
  * Finds the records of a key in a {@link LabelForest}. Single-threaded.
@@ -61,6 +62,18 @@ final class KeyChains {
             record = newestRecords.findNextCandidate();
         }
         return record;
+    }
+
+    /** Passes each key with that {@link Partitioner#getFingerprint}, whatever its records are. */
+    void forEachKey(int fingerprint, Consumer<byte[]> consumer) {
+        newestRecords.forEachCandidate(
+                Partitioner.expandFingerprint(fingerprint, 0),
+                Partitioner.expandFingerprint(fingerprint, -1),
+                record -> {
+                    if (Partitioner.getFingerprint(hashKey(record)) == fingerprint) {
+                        consumer.accept(records.copyKey(record));
+                    }
+                });
     }
 
     /** Starts the chain of a key with record. oldNewest must be the result of the last {@link #findNewest}. */

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -341,6 +342,11 @@ public final class LabelIndex {
     public Slice<BanChange> listBanChanges(long afterVersion, long version, byte[] position, int limit) {
         checkLimit(limit);
         return bans.listChanges(afterVersion, version, base.version(), position, limit);
+    }
+
+    /** Passes at least the keys with that {@link Partitioner#getFingerprint} that are nodes at any version of this index. */
+    public void forEachKey(int fingerprint, Consumer<byte[]> consumer) {
+        forest.getChains().forEachKey(fingerprint, consumer);
     }
 
     /** Returns the versions, up to version, of the last change of key to each state. */

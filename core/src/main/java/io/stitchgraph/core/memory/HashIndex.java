@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -90,10 +91,26 @@ public final class HashIndex {
     }
 
     public long findFirstCandidate(long hash, Probe probe) {
-        if (tableCount == 0) {
-            return PagedArena.NULL;
+        return tableCount == 0 ? PagedArena.NULL : findFirstCandidate(findTable(hash), hash, probe);
+    }
+
+    /** Passes at least the addresses whose hashes are from minHash to maxHash, unsigned, and have the tag and the bucket of minHash. */
+    public void forEachCandidate(long minHash, long maxHash, LongConsumer consumer) {
+        var probe = new Probe();
+        int lastIndex = tableCount == 0 ? -1 : getDirectoryIndex(maxHash);
+        for (int index = getDirectoryIndex(minHash), table = -1; index <= lastIndex; index++) {
+            if (directory[index] != table) {
+                table = directory[index];
+                for (long address = findFirstCandidate(table, minHash, probe);
+                        address != PagedArena.NULL;
+                        address = findNextCandidate(probe)) {
+                    consumer.accept(address);
+                }
+            }
         }
-        int table = findTable(hash);
+    }
+
+    private long findFirstCandidate(int table, long hash, Probe probe) {
         probe.page = tables.getPage(table);
         probe.offset = getHomeBucketOffset(table, hash);
         probe.hash = hash;
@@ -266,7 +283,11 @@ public final class HashIndex {
     }
 
     private int findTable(long hash) {
-        return directory[getRoutingBits(hash) >>> (ROUTING_BIT_COUNT - maxDepth)];
+        return directory[getDirectoryIndex(hash)];
+    }
+
+    private int getDirectoryIndex(long hash) {
+        return getRoutingBits(hash) >>> (ROUTING_BIT_COUNT - maxDepth);
     }
 
     private long getHomeBucketOffset(int table, long hash) {

@@ -60,6 +60,7 @@ import io.stitchgraph.protocol.gateway.search.Searches;
 import io.stitchgraph.protocol.gateway.upload.OperationCalls;
 import io.stitchgraph.protocol.gateway.upload.StageCalls;
 import io.stitchgraph.protocol.gateway.write.Writes;
+import io.stitchgraph.protocol.message.BallMessage;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.MessageRouter;
@@ -104,6 +105,9 @@ public final class Gateway implements GraphService {
         /** Returns null unless this server has a replica of shardId that may answer, and has cached neighborhoods. */
         @Nullable
         CachedNeighborhoods findNeighborhoods(int shardId);
+
+        /** Passes on the counts of the searches that have needed the ball filter. */
+        void addBallDemands(List<BallMessage.Demand> demands);
     }
 
     private final ServerContext context;
@@ -129,7 +133,7 @@ public final class Gateway implements GraphService {
         listings = new Listings(services);
         hubs = new HubFinder(services);
         writes = new Writes(services, administration::acceptsWrites);
-        searches = new Searches(services, administration::findNeighborhoods);
+        searches = new Searches(services, administration::findNeighborhoods, administration::addBallDemands);
         stageCalls = new StageCalls(context, services.dispatcher());
         imports = new ImportCalls(services);
         operations = new OperationCalls(services, imports);

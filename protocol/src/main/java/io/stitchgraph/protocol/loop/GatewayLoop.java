@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.message.BallMessage;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Message;
@@ -139,6 +140,11 @@ final class GatewayLoop implements Gateway.Administration {
     public @Nullable CachedNeighborhoods findNeighborhoods(int shardId) {
         CachedNeighborhoods neighborhoods = snapshot.neighborhoodsByShard().get(shardId);
         return neighborhoods != null && isSnapshotRecent() ? neighborhoods : null;
+    }
+
+    @Override
+    public void addBallDemands(List<BallMessage.Demand> demands) {
+        addMainTask(() -> link.addBallDemands(demands));
     }
 
     @Override

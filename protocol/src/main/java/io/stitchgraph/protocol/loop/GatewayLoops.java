@@ -4,11 +4,13 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.ball.Ball;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
 import io.stitchgraph.protocol.gateway.lookup.VersionSource;
+import io.stitchgraph.protocol.message.BallMessage;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.MonitorMessage;
@@ -60,6 +62,7 @@ public final class GatewayLoops {
     private final VersionSource versions;
     private final IntPredicate acceptsWrites;
     private final IntFunction<@Nullable ShardReplica> servingShards;
+    private final Consumer<List<BallMessage.Demand>> onBallDemands;
     private final CoalescingTask flushTask;
     private final CoalescingTask refreshTask;
     private final List<Link> links = new ArrayList<>();
@@ -69,7 +72,9 @@ public final class GatewayLoops {
             Gateway mainGateway,
             VersionSource versions,
             IntPredicate acceptsWrites,
-            IntFunction<@Nullable ShardReplica> servingShards) {
+            IntFunction<@Nullable ShardReplica> servingShards,
+            Consumer<List<BallMessage.Demand>> onBallDemands) {
+        this.onBallDemands = onBallDemands;
         this.servingShards = servingShards;
         this.context = context;
         this.mainGateway = mainGateway;
@@ -118,6 +123,16 @@ public final class GatewayLoops {
         }
     }
 
+    /** Passes the state of the ball filter to every gateway, also that of the protocol loop. */
+    public void publishBall(@Nullable Ball ball) {
+        mainGateway.getSearches().setBall(ball);
+        for (Link link : links) {
+            if (!link.isLagging() || ball == null) {
+                addEvent(link, gateway -> gateway.getGateway().getSearches().setBall(ball));
+            }
+        }
+    }
+
     public void handleDisconnect(int serverId) {
         for (Link link : links) {
             if (!link.isLagging()) {
@@ -135,6 +150,10 @@ public final class GatewayLoops {
         return links.stream()
                 .mapToLong(link -> link.gateway.getWriteCostInFlight())
                 .sum();
+    }
+
+    void addBallDemands(List<BallMessage.Demand> demands) {
+        onBallDemands.accept(demands);
     }
 
     /** Runs a batch of the gateway with loopIndex, which knows that latestVersion is committed. */

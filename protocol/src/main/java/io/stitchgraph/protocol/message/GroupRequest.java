@@ -26,6 +26,7 @@ public sealed interface GroupRequest extends Message
                 Shipment,
                 TimeRequest,
                 NeighborhoodRequest,
+                BallRequest,
                 ImportRequest,
                 BanGroupRequest,
                 StageRequest {

@@ -13,6 +13,7 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.BallRequest;
 import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
@@ -308,6 +309,11 @@ public final class ShardReplica implements StateMachine {
         return scanner.publishNeighborhoods();
     }
 
+    /** Makes the edge store record its changed nodes for the builder of the ball filter, for some minutes. */
+    public void recordChanges() {
+        scanner.recordChanges();
+    }
+
     public void handleCall(Caller caller, GroupRequest groupRequest) {
         switch (groupRequest) {
             case GroupRequest.Lookup lookup -> reader.handleLookup(caller, lookup);
@@ -318,6 +324,7 @@ public final class ShardReplica implements StateMachine {
             case GroupRequest.Scan scan when scan.isSalvage() -> handleSalvageScan(caller, scan);
             case GroupRequest.Scan scan -> scanner.handleScan(caller, scan);
             case NeighborhoodRequest request -> scanner.handleNeighborhoods(caller, request);
+            case BallRequest request -> scanner.handleBallRequest(caller, request);
             case GroupRequest.Append append -> runAsLeader(caller, leader -> leader.handleAppend(caller, append));
             case StageRequest call ->
                 runAsLeader(caller, leader -> leader.getStages().handleCall(caller, call));

@@ -31,6 +31,7 @@ import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.log.Checkpoint;
 import io.stitchgraph.storage.history.DeltaBlock;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,26 @@ class MessageCodecTest {
             new CallRequest(1, 2, new Shipment(3, 4, new Shipment.Watermark(5, 6, 7), PAYLOAD)),
             new RootCommand.ShippingProgress(1, 2, 3, LAGGING_DESTINATIONS),
             new RootCommand.RequestShipping(4),
+            new CallRequest(1, 2, new BallRequest.ListChanges(3, 4, true)),
+            new CallRequest(
+                    1,
+                    2,
+                    new BallRequest.Expand(
+                            5,
+                            4,
+                            3,
+                            30,
+                            IntList.of(-1, 2),
+                            List.of(new BallRequest.NextPage(-7, new byte[] {65}, new byte[] {1})))),
+            new BallMessage.Poll(-1, -2, 3, 4, true, List.of(new BallMessage.Demand(30, 5))),
+            new BallMessage.Answer(
+                    -1,
+                    BallMessage.Status.CONTINUED,
+                    List.of(
+                            new BallMessage.Segment(-2, PAYLOAD, null),
+                            new BallMessage.Segment(3, PAYLOAD, new BallCoverage(30, 50, 3, 4, 5, 6, 7))),
+                    PAYLOAD,
+                    8),
             new RecoveryCheckMessage.Positions(
                     1,
                     2,

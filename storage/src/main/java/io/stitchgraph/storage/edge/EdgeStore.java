@@ -254,6 +254,19 @@ public final class EdgeStore implements AutoCloseable {
         return content.getHistory().findFirstVersion(entry, Long.MAX_VALUE) == EdgeHistory.ABSENT;
     }
 
+    /** Returns the removals in (afterVersion, version], newest first. */
+    public List<Removal> listRemovals(long afterVersion, long version) {
+        return content.getHistory().removals().listRemovals().reversed().stream()
+                .takeWhile(removal -> removal.version() > afterVersion)
+                .filter(removal -> removal.version() <= version)
+                .toList();
+    }
+
+    /** The result is valid until the next restore. */
+    public RecentSources getRecentSources() {
+        return content.getRecentSources();
+    }
+
     /** Returns the version of the last removal that has been added, or 0. */
     public long getLastRemovalVersion() {
         return content.getHistory().removals().getLastVersion();

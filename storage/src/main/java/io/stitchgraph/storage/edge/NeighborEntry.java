@@ -66,6 +66,11 @@ public final class NeighborEntry {
         return keyLength;
     }
 
+    /** Returns the edge's first version since it was last absent. */
+    public long getVersion() {
+        return version;
+    }
+
     public boolean hasType(byte[] type) {
         return Arrays.equals(array, typeOffset, versionOffset, type, 0, type.length);
     }

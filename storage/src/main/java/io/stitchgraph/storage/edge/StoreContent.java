@@ -42,6 +42,7 @@ final class StoreContent {
     private final RepeatCache repeatCache;
     private final NeighborhoodCache neighborhoodCache;
     private final HiddenRanges hiddenRanges;
+    private final RecentSources recentSources;
     private final SortedMap<Long, RunSet> setsByStageId = new TreeMap<>();
     /** Stages that are readable, and join mainSet once they are flushed. */
     private final List<RunSet> committedSets = new ArrayList<>();
@@ -80,6 +81,7 @@ final class StoreContent {
         }
         repeatCache = new RepeatCache(context, scope);
         neighborhoodCache = new NeighborhoodCache(context);
+        recentSources = new RecentSources(context);
         hiddenRanges = new HiddenRanges(context.limits.blockBytes());
         mainSet = new RunSet(context, scope, this, /* isStage= */ false);
     }
@@ -92,6 +94,11 @@ final class StoreContent {
                 restored.history().retention());
         isLoaded = true;
         mainSet.addRuns(restored.runs());
+        for (FileRun run : restored.runs()) {
+            run.files.stream()
+                    .filter(file -> file.maxVersion != SkipFilter.UNKNOWN_VERSION)
+                    .forEach(file -> recentSources.skipEntries(run.versionOffset + file.maxVersion));
+        }
         restored.runsByStageId().forEach((stageId, runs) -> openStage(stageId).addRuns(runs));
         checkpointFiles = Set.copyOf(restored.listFiles());
         new RestoredFileReader(context, scope, this, restored.listFiles()).verifyFiles();
@@ -104,6 +111,10 @@ final class StoreContent {
 
     RepeatCache getRepeatCache() {
         return repeatCache;
+    }
+
+    RecentSources getRecentSources() {
+        return recentSources;
     }
 
     NeighborhoodCache getNeighborhoodCache() {
@@ -311,6 +322,7 @@ final class StoreContent {
         if (!isSettled(version)) {
             mainSet.addEdges(version, array, offset, length, isSearched);
             neighborhoodCache.markEdges(version, array, offset, length);
+            recentSources.addEntries(version, array, offset, length);
         }
     }
 
@@ -332,6 +344,7 @@ final class StoreContent {
         RunSet stage = setsByStageId.remove(stageId);
         if (stage != null) {
             neighborhoodCache.dropTable();
+            recentSources.skipEntries(version);
             stage.commitEdges(version);
             committedSets.add(stage);
             handleChange(List.of());

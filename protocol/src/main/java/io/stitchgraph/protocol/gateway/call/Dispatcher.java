@@ -9,6 +9,7 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.BallRequest;
 import io.stitchgraph.protocol.message.BanGroupRequest;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -241,7 +242,9 @@ public final class Dispatcher implements GroupCaller {
     private void handleOverload(Pending pending, int senderId) {
         int groupId = pending.request.groupId();
         GroupRequest request = pending.request.groupRequest();
-        boolean isScan = request instanceof GroupRequest.Scan || request instanceof NeighborhoodRequest;
+        boolean isScan = request instanceof GroupRequest.Scan
+                || request instanceof NeighborhoodRequest
+                || request instanceof BallRequest;
         if (isScan && isWorkedOnElsewhere(pending, senderId)) {
             return;
         }

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.gateway.call;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.cluster.LatencyEstimate;
+import io.stitchgraph.protocol.message.BallRequest;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.protocol.message.StageRequest;
@@ -67,6 +68,7 @@ public final class HedgePolicy {
         }
         return switch (groupRequest) {
             case NeighborhoodRequest request -> request.getRetryNanos();
+            case BallRequest request -> request.getRetryNanos();
             case GroupRequest.Scan _ -> GroupRequest.Scan.RETRY_NANOS;
             default -> computeSlowNanos(groupRequest);
         };

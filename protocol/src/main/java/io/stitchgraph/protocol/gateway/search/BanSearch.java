@@ -25,6 +25,12 @@ final class BanSearch {
     /** This few lookups after a slice cost less than the slice, so they do not wait for a turn of their own. */
     private static final int MAX_UNSCHEDULED_LOOKUPS = 4;
 
+    /** Is asked once, when the search is about to become large or to give up. */
+    interface Successor {
+        /** Returns true if this search must end without a result. */
+        boolean takeOver();
+    }
+
     private final Traversal traversal;
     private final BreadthFirstSearch levels;
     private final VisitedNodes nodes;
@@ -37,11 +43,13 @@ final class BanSearch {
     /** The nodes before this index have not paused the search. */
     private int filteredCount;
 
+    private @Nullable Successor successor;
     private boolean isPaused;
     private IntList earlyCandidates = IntList.of();
     private @Nullable NodeReader earlyReader;
 
-    BanSearch(Traversal traversal, List<byte[]> roots, Consumer<GraphPath> onResult) {
+    BanSearch(Traversal traversal, List<byte[]> roots, @Nullable Successor successor, Consumer<GraphPath> onResult) {
+        this.successor = successor;
         this.traversal = traversal;
         this.onResult = onResult;
         levels = new BreadthFirstSearch(traversal, roots);
@@ -68,12 +76,26 @@ final class BanSearch {
             checkedCount = nodes.getCount();
             testCandidates(candidates);
         } else if (levels.isOverLimit()) {
-            traversal.failForLimit();
+            if (!yieldToSuccessor()) {
+                traversal.failForLimit();
+            }
         } else if (isExhausted()) {
             onResult.accept(GraphPath.createNotFound(traversal.getSkippedHubCount()));
         } else {
+            visitSlice();
+        }
+    }
+
+    private void visitSlice() {
+        if (!traversal.needsPruning(levels.countNextReads()) || !yieldToSuccessor()) {
             levels.visitSlice(traversal.limits.maxVisited(), this::advanceSearch);
         }
+    }
+
+    private boolean yieldToSuccessor() {
+        Successor next = successor;
+        successor = null;
+        return next != null && next.takeOver();
     }
 
     private boolean isExhausted() {
@@ -88,7 +110,7 @@ final class BanSearch {
         filteredCount = nodes.getCount();
         if (!isExhausted()
                 && (!usesFilter || listCandidates(sliceStart, usesFilter).isEmpty())) {
-            levels.visitSlice(traversal.limits.maxVisited(), this::advanceSearch);
+            visitSlice();
             return;
         }
         isPaused = true;

@@ -80,6 +80,11 @@ final class BreadthFirstSearch {
         return parent < frontierStart && !isOverLimit();
     }
 
+    /** Returns the number of nodes that remain to be read in the level of the next {@link #visitSlice}. */
+    int countNextReads() {
+        return hasNextSlice() ? frontierStart - parent : getFrontierSize();
+    }
+
     /** Visits the next level, until more than maxVisited nodes besides the roots are reached. The frontier must not be empty. */
     void visitLevel(int maxVisited, Runnable onEnd) {
         visitSlice(maxVisited, () -> {

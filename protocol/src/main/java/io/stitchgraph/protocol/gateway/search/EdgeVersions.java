@@ -45,6 +45,7 @@ final class EdgeVersions {
     private final ArrayDeque<Shipped> shipped = new ArrayDeque<>();
     private @Nullable Confirmation lastConfirmation;
     private long shippedVersion;
+    private long maxVersion = Long.MAX_VALUE;
     /** The newest removal in any update, which may follow the version of a search. */
     private long lastRemovalVersion;
 
@@ -72,6 +73,12 @@ final class EdgeVersions {
                     .map(confirmation -> new Confirmation(removalVersion, confirmation.sentNanos()))
                     .orElse(null);
         }
+    }
+
+    /** From now on a confirmation counts as shipped only up to version. */
+    void setMaxVersion(long version) {
+        maxVersion = version;
+        updateConfirmations();
     }
 
     long getLastRemovalVersion() {
@@ -174,7 +181,7 @@ final class EdgeVersions {
             lastConfirmation = confirmation;
         }
         Confirmation newest = null;
-        while (!unshipped.isEmpty() && unshipped.getFirst().version() <= shippedVersion) {
+        while (!unshipped.isEmpty() && unshipped.getFirst().version() <= Math.min(shippedVersion, maxVersion)) {
             newest = unshipped.removeFirst();
         }
         if (newest != null) {

@@ -35,16 +35,22 @@ final class OwnEdges implements Hash.Strategy<@Nullable NeighborEntry> {
     }
 
     private final Partitioner partitioner;
+    private final List<Edge> edges;
     private final Long2ObjectOpenHashMap<Node> nodesByHash;
 
     OwnEdges(Partitioner partitioner, List<Edge> edges, List<AbsentKey> absentKeys) {
         this.partitioner = partitioner;
+        this.edges = edges;
         nodesByHash = new Long2ObjectOpenHashMap<>(edges.size() + 1);
         for (Edge edge : edges) {
             openNode(edge.source()).edges.add(edge);
             openNode(edge.target()).edges.add(edge);
         }
         absentKeys.forEach(absent -> openNode(absent.key()).absentVersion = absent.version());
+    }
+
+    List<Edge> getEdges() {
+        return edges;
     }
 
     /** Returns true if key was absent at edgeVersion or later. It then has no edge at edgeVersion, unless a removal lies between. */

@@ -142,7 +142,7 @@ final class PathRead extends Request<PathResult> implements Read.Body<PathResult
                 roots.add(query.keys().get(index));
             }
         }
-        var search = new BanSearch(traversal, roots, onPath);
+        var search = new BanSearch(traversal, roots, /* successor= */ null, onPath);
         search.setBanVersion(traversal.version);
         search.advanceSearch();
     }

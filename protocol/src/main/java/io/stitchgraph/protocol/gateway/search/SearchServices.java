@@ -12,6 +12,7 @@ record SearchServices(
         NeighborhoodReads neighborhoods,
         EdgeVersions edgeVersions,
         BanFilter banFilter,
+        BallView balls,
         HubCache hubs,
         ReadWindow readWindow,
         LongSearchQueue longSearches,

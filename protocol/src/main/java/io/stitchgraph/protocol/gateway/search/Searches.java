@@ -9,10 +9,12 @@ import io.stitchgraph.protocol.api.NearestBanQuery;
 import io.stitchgraph.protocol.api.PathQuery;
 import io.stitchgraph.protocol.api.PathResult;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.ball.Ball;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.read.Services;
+import io.stitchgraph.protocol.message.BallMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import java.util.List;
@@ -29,7 +31,10 @@ public final class Searches {
     private final Admission checkSearches;
     private final Admission pathReads;
 
-    public Searches(Services gateway, IntFunction<@Nullable CachedNeighborhoods> localCachesByShard) {
+    public Searches(
+            Services gateway,
+            IntFunction<@Nullable CachedNeighborhoods> localCachesByShard,
+            Consumer<List<BallMessage.Demand>> onBallDemands) {
         ServerContext context = gateway.context();
         var edgeVersions = new EdgeVersions(gateway);
         var longSearches = new LongSearchQueue(context);
@@ -44,6 +49,7 @@ public final class Searches {
                 new NeighborhoodReads(context, gateway.dispatcher(), edgeVersions, readWindow),
                 edgeVersions,
                 new BanFilter(context, gateway.dispatcher()),
+                new BallView(gateway, onBallDemands),
                 new HubCache(edgeVersions, budget.getSearchCacheBytes() / context.gatewayCount()),
                 readWindow,
                 longSearches,
@@ -55,7 +61,12 @@ public final class Searches {
     public void handleVersionUpdate(StreamMessage.VersionUpdate update) {
         services.banFilter().handleVersionUpdate(update);
         services.edgeVersions().handleVersionUpdate(update);
+        services.balls().handleVersionUpdate(update);
         services.hubs().clearAfterRemoval();
+    }
+
+    public void setBall(@Nullable Ball ball) {
+        services.balls().setBall(ball);
     }
 
     public void findPath(PathQuery query, ReadMode mode, long timeoutMillis, Callback<PathResult> callback) {

@@ -4,6 +4,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.CheckResult;
@@ -43,14 +44,21 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
     /** The search from one key, at one version of the edges. */
     private final class KeySearch extends Request<GraphPath> {
         final Traversal traversal;
-        final BanSearch search;
+        final NearestBanSearch search;
         final int position;
 
         KeySearch(int position, long edgeVersion, @Nullable OwnEdges addedEdges, Callback<GraphPath> onOutcome) {
             super(onOutcome);
             this.position = position;
             traversal = new Traversal(services, this, query.limits(), edgeVersion, addedEdges, /* isCheck= */ true);
-            search = new BanSearch(traversal, List.of(checkKeys.get(position)), this::completeWithNote);
+            search = new NearestBanSearch(traversal, checkKeys.get(position), this::completeWithNote);
+        }
+
+        void setBanVersion() {
+            Components.NodeState node = requireNonNull(components).nodes().get(position);
+            boolean isHeavy = heavyLabel != Labels.NONE
+                    && services.gateway().formatComponentId(heavyLabel).equals(node.componentId());
+            search.setBanVersion(getVersion(), isHeavy ? heavyLabel : Labels.NONE, node.bannedCount());
         }
 
         private void completeWithNote(GraphPath path) {
@@ -74,7 +82,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
                 // The update of that version spares the root a call for its blocks.
                 services.gateway().recentChanges().runWhenPublished(this, getVersion(), this::completeUnlessBlocked);
             } else {
-                search.advanceSearch();
+                search.start(heavyLabel != Labels.NONE);
             }
         }
 
@@ -122,6 +130,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
     private final List<KeyState> states;
     private List<Edge> edges;
     private List<AbsentKey> absentKeys = List.of();
+    private long heavyLabel = Labels.NONE;
     private @Nullable OwnEdges ownEdges;
     private @Nullable Components components;
     private long commitNanos;
@@ -149,9 +158,10 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
     }
 
     @Override
-    public void handlePossibleBan(List<AbsentKey> newAbsentKeys) {
+    public void handlePossibleBan(List<AbsentKey> newAbsentKeys, long newHeavyLabel) {
+        heavyLabel = newHeavyLabel;
         absentKeys = newAbsentKeys;
-        ReadVersions.Confirmation confirmation = services.edgeVersions().selectVersionSinceRemoval(query.mode());
+        ReadVersions.Confirmation confirmation = selectEdgeVersion();
         for (int position = 0; confirmation != null && position < states.size(); position++) {
             if (states.get(position).search == null) {
                 startSearch(position, confirmation);
@@ -177,7 +187,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
                 state.path = GraphPath.createNotFound(0);
             } else {
                 if (state.search == null) {
-                    startSearch(position, services.edgeVersions().selectVersionSinceRemoval(query.mode()));
+                    startSearch(position, selectEdgeVersion());
                 }
                 confirmEdgeVersion(position);
             }
@@ -212,6 +222,13 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
                 .toList();
     }
 
+    /** Prefers a version that the ball filter covers. Returns null if the search must be fresh. */
+    private ReadVersions.@Nullable Confirmation selectEdgeVersion() {
+        ReadVersions.Confirmation covered =
+                services.balls().selectVersion(query.limits().maxDegree(), query.mode());
+        return covered != null ? covered : services.edgeVersions().selectVersionSinceRemoval(query.mode());
+    }
+
     private long getNanoTime() {
         return services.gateway().context().getNanoTime();
     }
@@ -241,7 +258,7 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         state.search = search;
         state.confirmation = confirmation;
         if (hasBanVersion) {
-            search.search.setBanVersion(getVersion());
+            search.setBanVersion();
         }
         services.gateway().context().addCount(Counter.SEARCHES, 1);
         admission.startRequest(search, 1, MAX_SEARCH_COUNT, Math.max(0, (deadlineNanos - getNanoTime()) / MILLISECOND));
@@ -277,10 +294,10 @@ final class SearchingWrite implements Callback<Components>, WriteObserver {
         KeySearch search = requireNonNull(state.search);
         services.gateway().recentChanges().runWhenPublished(search, getVersion(), () -> {
             if (isUsable(confirmation)) {
-                search.search.setBanVersion(getVersion());
+                search.setBanVersion();
                 return;
             }
-            ReadVersions.Confirmation later = services.edgeVersions().selectVersionSinceRemoval(query.mode());
+            ReadVersions.Confirmation later = selectEdgeVersion();
             startSearch(position, later != null && isUsable(later) ? later : null, /* hasBanVersion= */ true);
         });
     }

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.gateway.search;
 
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.SearchLimits;
 import io.stitchgraph.protocol.cluster.Counter;
@@ -13,6 +14,7 @@ import io.stitchgraph.storage.edge.NeighborEntry;
 import io.stitchgraph.storage.edge.Neighborhood;
 import io.stitchgraph.storage.edge.ReadPriority;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class Traversal {
     /** The search of a check is large from the first level that would take it beyond this many reads. */
     private static final int MAX_URGENT_READS = 48;
+
+    private static final int MAX_UNPRUNED_READS = 32;
 
     /** A slice has half as many nodes as all before it, which bounds both the round trips and the reads beyond a ban. */
     private static final int MIN_SLICE_NODES = 64;
@@ -113,6 +117,11 @@ final class Traversal {
         }
     }
 
+    /** Returns true if count more reads would leave too few for a {@link PrunedSearch} to stay small. */
+    boolean needsPruning(int count) {
+        return readCount + count > getContext().getKnob("unprunedReadCount", 1, MAX_UNPRUNED_READS);
+    }
+
     /** Must be called when the search ends. */
     void releaseResources() {
         memory.release();
@@ -172,6 +181,11 @@ final class Traversal {
             }
         }
         return types.isEmpty();
+    }
+
+    boolean allowsType(Edge edge) {
+        return limits.edgeTypes().isEmpty()
+                || limits.edgeTypes().stream().anyMatch(type -> Arrays.equals(type, edge.type()));
     }
 
     /** Counts a hub once, even if both sides of a search reach it. */

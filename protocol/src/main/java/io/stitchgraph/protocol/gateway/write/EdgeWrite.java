@@ -223,7 +223,8 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
     private NodeReader startCheck() {
         if (check == null) {
             if (observer != null && getResolution().mayReachBan()) {
-                observer.handlePossibleBan(getResolution().listAbsentKeys());
+                observer.handlePossibleBan(
+                        getResolution().listAbsentKeys(), getResolution().findHeavyLabel());
             }
             check = new NodeReader(services, this, checkKeys, NodeReader.Purpose.COUNTS);
             for (int position = 0; position < checkIndexes.length; position++) {

@@ -207,6 +207,16 @@ final class Resolution implements Lookups.Listener {
         return false;
     }
 
+    /** Returns the label of the first key in a heavy component, or NONE. */
+    long findHeavyLabel() {
+        for (int key = 0; key < keys.getEndpointCount(); key++) {
+            if (keys.getKey(key) == key && services.heavyCache().isHeavy(getLabel(key))) {
+                return getLabel(key);
+            }
+        }
+        return Labels.NONE;
+    }
+
     @Override
     public Request<?> getRequest() {
         return request;

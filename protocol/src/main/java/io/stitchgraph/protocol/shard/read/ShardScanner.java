@@ -17,6 +17,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.BallRequest;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
@@ -49,6 +50,7 @@ public final class ShardScanner {
     private static final int MAX_SCANS_BEFORE_LOW_PRIORITY = MAX_RUNNING_SCANS / 2;
 
     private final ServerContext context;
+    private final int shardId;
     private final ShardReader reader;
     private final DeltaFollower follower;
     private final ShardLog log;
@@ -71,6 +73,7 @@ public final class ShardScanner {
             Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot) {
         this.salvageSnapshot = salvageSnapshot;
         this.context = context;
+        this.shardId = shardId;
         this.reader = reader;
         this.follower = follower;
         this.log = log;
@@ -113,6 +116,46 @@ public final class ShardScanner {
                         runWithReverseEntries(caller, () -> readNeighborhoods(caller, request));
                     }
                 });
+    }
+
+    public void handleBallRequest(Caller caller, BallRequest request) {
+        recordChanges();
+        runWhenReadable(
+                caller,
+                request.version(),
+                /* readsEdges= */ true,
+                () -> {
+                    boolean hasCapacity = runningScans.getCount() < MAX_RUNNING_SCANS;
+                    if (startScan(
+                            caller,
+                            request.getRetryNanos(),
+                            request.version(),
+                            request.getOldestVersion(),
+                            hasCapacity)) {
+                        runWithReverseEntries(caller, () -> runBallScan(caller, request));
+                    }
+                });
+    }
+
+    public void recordChanges() {
+        log.getEdgeStore()
+                .getRecentSources()
+                .renewRecording(context.platform().memory().getBudget().getRecentSourceBytes()
+                        / Math.max(1, context.view().getLocalShardIds().size()));
+    }
+
+    private void runBallScan(Caller caller, BallRequest request) {
+        var scan = new BallScan(
+                context,
+                shardId,
+                log.getEdgeStore(),
+                runningScans.createAbandonmentTest(caller),
+                payload -> sendPayload(caller, payload));
+        switch (request) {
+            case BallRequest.ListChanges changes -> scan.listChanges(changes);
+            case BallRequest.Expand expansion ->
+                scan.expandNodes(expansion, follower.getLabels().getIndex(request.version()));
+        }
     }
 
     private void awaitBanRecords(Caller caller, GroupRequest.Scan scan) {

@@ -1,0 +1,19 @@
+package io.stitchgraph.protocol.ball;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.protocol.message.BallCoverage;
+
+/** A table that is complete for coverage, and stays so while it grows. Thread-safe. */
+public record Ball(BallTable table, BallCoverage coverage, Partitioner partitioner) {
+    /** Returns a lower bound of the hops to a ban from the node with keyHash, if that node is banned or is no hub. */
+    public int boundDistance(long keyHash) {
+        return Math.min(
+                table.getDistance(partitioner.getShard(keyHash), Partitioner.getFingerprint(keyHash)),
+                coverage.radius() + 1);
+    }
+
+    /** Returns false only if the node with keyHash has no banned neighbor. */
+    public boolean mayAdjoinBan(long keyHash) {
+        return table.mayAdjoinBan(partitioner.getShard(keyHash), Partitioner.getFingerprint(keyHash));
+    }
+}
