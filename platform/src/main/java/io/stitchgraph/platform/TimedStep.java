@@ -19,5 +19,11 @@ public enum TimedStep {
     /** From the append of an entry at a shard's leader until a majority has synced it. */
     SHARD_COMMIT,
     /** The same at the root's leader. */
-    ROOT_COMMIT
+    ROOT_COMMIT,
+    /** The first write of an entry waits at a shard's leader for that entry's append. */
+    SHARD_QUEUE,
+    /** The same for the first command of an entry at the root's leader. */
+    ROOT_QUEUE,
+    /** From the commit of a shard's entry until its leader has the root's assignment. */
+    ASSIGNMENT
 }

@@ -17,8 +17,12 @@ public final class EntryPipeline {
     private final ServerContext context;
     private final TimedStep commitStep;
     private final DurationHistogram commitDurations;
+    private final DurationHistogram queueDurations;
     private final LongArrayFIFOQueue appendNanos = new LongArrayFIFOQueue();
     private final LatencyEstimate commitLatency = new LatencyEstimate(20 * MILLISECOND);
+
+    private boolean hasQueuedItem;
+    private long firstQueuedNanos;
 
     /** Creates the pipeline of a shard's leader. */
     public EntryPipeline(ServerContext context) {
@@ -27,6 +31,9 @@ public final class EntryPipeline {
 
     public EntryPipeline(ServerContext context, TimedStep commitStep) {
         commitDurations = context.platform().stepDurations().getHistogram(commitStep);
+        queueDurations = context.platform()
+                .stepDurations()
+                .getHistogram(commitStep == TimedStep.SHARD_COMMIT ? TimedStep.SHARD_QUEUE : TimedStep.ROOT_QUEUE);
         this.context = context;
         this.commitStep = commitStep;
     }
@@ -51,8 +58,21 @@ public final class EntryPipeline {
         return context.platform().loop().hasOwnCore() && !context.messenger().isPacing() ? 4 : 2;
     }
 
+    /** Called for each write or command that is queued for the next entry. */
+    public void recordQueuedItem() {
+        if (!hasQueuedItem) {
+            hasQueuedItem = true;
+            firstQueuedNanos = context.getNanoTime();
+        }
+    }
+
     public void recordAppend() {
-        appendNanos.enqueue(context.getNanoTime());
+        long nowNanos = context.getNanoTime();
+        appendNanos.enqueue(nowNanos);
+        if (hasQueuedItem) {
+            hasQueuedItem = false;
+            queueDurations.addDuration(nowNanos - firstQueuedNanos);
+        }
     }
 
     public void recordCommit() {

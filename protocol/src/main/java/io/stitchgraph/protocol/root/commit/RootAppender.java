@@ -60,6 +60,7 @@ final class RootAppender {
 
     void enqueueCommand(RootCommand command) {
         queue.addLast(command);
+        pipeline.recordQueuedItem();
         queuedBytes += estimateByteCount(command);
         appendTask.runSoon();
     }

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard.leader;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.EntryPipeline;
 import io.stitchgraph.protocol.cluster.GroupCaller;
@@ -254,8 +255,10 @@ public final class ShardLeader {
         if (cutIndex < firstReportEndIndex) {
             restartReports();
         }
-        assignmentLatency.addSample(context.getNanoTime() - committed.startNanos());
         reportProgressNanos = context.getNanoTime();
+        long latencyNanos = reportProgressNanos - committed.startNanos();
+        assignmentLatency.addSample(latencyNanos);
+        context.platform().stepDurations().getHistogram(TimedStep.ASSIGNMENT).addDuration(latencyNanos);
         resendCount = 0;
         unloggedAssignments.add(assignment);
         scheduleAssignmentEntry();
@@ -306,6 +309,7 @@ public final class ShardLeader {
     private void queueWrite(Caller caller, WriteBatch batch) {
         pendingCallers.add(caller);
         queuedWrites.addLast(new Write(caller, batch));
+        pipeline.recordQueuedItem();
         queuedBytes += batch.estimateByteCount();
         appendTask.runSoon();
     }
