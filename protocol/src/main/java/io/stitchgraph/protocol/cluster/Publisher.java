@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The subscribers of a root replica or a relay. A subscription lapses unless it is renewed. Owned by the event loop. */
 public final class Publisher {
-    private static final long SUBSCRIPTION_NANOS = 1200 * MILLISECOND;
+    static final long SUBSCRIPTION_NANOS = 1200 * MILLISECOND;
 
     private record Subscription(List<Integer> shardIds, long renewedNanos) {}
 

@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.placement.Placement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ public final class RootLink {
     private final Consumer<StreamMessage.VersionUpdate> frameListener;
     private final Runnable routeListener;
     private final Relay relay;
+    private final BackupMembers backupMembers;
+    private final BackupRelayLink backupLink;
     private final RootUplink uplink;
     private final CoalescingTask renewal;
     private Consumer<List<Integer>> renewalListener = _ -> {};
@@ -67,6 +70,8 @@ public final class RootLink {
         this.frameListener = frameListener;
         this.routeListener = routeListener;
         relay = new Relay(context);
+        backupMembers = new BackupMembers(context);
+        backupLink = new BackupRelayLink(context);
         uplink = new RootUplink(context);
         renewal = new CoalescingTask(context, this::renewSubscription);
         upstreamNanos = context.getNanoTime();
@@ -87,12 +92,31 @@ public final class RootLink {
             sendCommandDirectly(forward.command());
         });
         router.addObserver(CallRequest.class, (_, _) -> markActive());
-        router.addObserver(CallResponse.class, (_, _) -> markActive());
+        router.addObserver(CallResponse.class, (_, _) -> {
+            markActive();
+            backupLink.checkLag();
+        });
+        router.addHandler(StreamMessage.BackupSubscribe.class, (senderId, request) -> {
+            backupMembers.handleSubscribe(senderId, request);
+            renewForShards(request.shardIds());
+        });
+        router.addHandler(StreamMessage.BackupUpdate.class, (_, backup) -> {
+            if (backupLink.admitBackupUpdate(backup.update())) {
+                context.view().observeVersion(backup.update().version());
+                frameListener.accept(backup.update());
+                backupLink.checkLag();
+            }
+        });
     }
 
     /** listener receives the ids of the servers to which each renewal goes, and what it sends them shares its frames. */
     public void setRenewalListener(Consumer<List<Integer>> listener) {
         renewalListener = listener;
+    }
+
+    /** While this server's relay lags, listener receives the time until which the backup relay should be used. */
+    public void setHedgeListener(LongConsumer listener) {
+        backupLink.setHedgeListener(listener);
     }
 
     /** Called after each change of the placement or of the replicas on this server. */
@@ -144,6 +168,9 @@ public final class RootLink {
             sendCommandDirectly(command);
         } else {
             context.send(relayId, new StreamMessage.Forward(command));
+            if (command instanceof RootCommand.Report report) {
+                backupLink.handleReport(report);
+            }
         }
     }
 
@@ -180,7 +207,9 @@ public final class RootLink {
         // multiply.
         if (senderId == versionUpdate.rootLeaderId() || relayIds.contains(senderId)) {
             relay.relayVersionUpdate(versionUpdate);
+            backupMembers.relayVersionUpdate(versionUpdate);
         }
+        backupLink.handleRelayUpdate(versionUpdate);
         frameListener.accept(versionUpdate);
         if (isTermNew && getRelayId() == null) {
             // The subscription must precede the resent reports, or their assignments would not come here.
@@ -210,7 +239,11 @@ public final class RootLink {
             return;
         }
         relay.addMember(senderId, request, isUpstreamLive);
-        if (!subscribedShardIds.containsAll(request.shardIds())) {
+        renewForShards(request.shardIds());
+    }
+
+    private void renewForShards(List<Integer> shardIds) {
+        if (!subscribedShardIds.containsAll(shardIds)) {
             renewal.runSoon();
         }
     }
@@ -265,7 +298,9 @@ public final class RootLink {
         activityNanos = hasNewActivity || !isUpstreamLive ? nowNanos : activityNanos;
         hasNewActivity = false;
         isIdle = nowNanos - activityNanos > IDLE_DELAY_NANOS;
-        subscribedShardIds = Stream.concat(localShardIds.stream(), relay.refreshMemberShards())
+        subscribedShardIds = Stream.of(
+                        localShardIds.stream(), relay.refreshMemberShards(), backupMembers.refreshShards())
+                .flatMap(shardIds -> shardIds)
                 .distinct()
                 .toList();
         List<Integer> upstreamIds = new ArrayList<>(relayIds.subList(0, Math.min(upstreamIndex + 1, relayIds.size())));
@@ -277,6 +312,7 @@ public final class RootLink {
             rootIds.forEach(serverId -> subscribe(serverId, true));
             upstreamIds.addAll(rootIds);
         }
+        backupLink.renewSubscription(isIdle || getRelayId() == null ? null : backupRelayId);
         renewalListener.accept(upstreamIds);
         if (isRootUnavailable()) {
             fetchPlacement(nowNanos);

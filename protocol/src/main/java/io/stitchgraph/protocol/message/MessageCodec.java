@@ -45,6 +45,8 @@ public final class MessageCodec {
             new Type<>(88, RankingMessage.Answer.class, RankingMessage.Answer::decode),
             new Type<>(14, StreamMessage.Forward.class, StreamMessage.Forward::decode),
             new Type<>(15, StreamMessage.FetchPlacement.class, StreamMessage.FetchPlacement::decode),
+            new Type<>(243, StreamMessage.BackupSubscribe.class, StreamMessage.BackupSubscribe::decode),
+            new Type<>(244, StreamMessage.BackupUpdate.class, StreamMessage.BackupUpdate::decode),
             new Type<>(127, ReplicaMessage.CorrectedHashes.class, ReplicaMessage.CorrectedHashes::decode),
             new Type<>(16, ReplicaMessage.FetchDeltas.class, ReplicaMessage.FetchDeltas::decode),
             new Type<>(17, ReplicaMessage.FetchedDeltas.class, ReplicaMessage.FetchedDeltas::decode),

@@ -37,6 +37,37 @@ public sealed interface StreamMessage extends Message {
         }
     }
 
+    /**
+     * Asks a relay of another group to receive the updates of shardIds. It needs cluster version 7.
+     *
+     * @param afterVersion the version after which the relay should send its updates for a moment, or {@link #NO_UPDATES}
+     */
+    record BackupSubscribe(List<Integer> shardIds, long afterVersion) implements StreamMessage {
+        public static final long NO_UPDATES = 0;
+
+        static BackupSubscribe decode(ByteReader reader) {
+            return new BackupSubscribe(MessageCodec.decodeIds(reader), reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            MessageCodec.encodeIds(shardIds, writer);
+            writer.writeVarint(afterVersion);
+        }
+    }
+
+    /** An answer to {@link BackupSubscribe}. The receiver also gets update from its own relay, and passes on only that. */
+    record BackupUpdate(VersionUpdate update) implements StreamMessage {
+        static BackupUpdate decode(ByteReader reader) {
+            return new BackupUpdate(VersionUpdate.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            update.encode(writer);
+        }
+    }
+
     /** The subscribers of the root's leader, which its successor needs in order to publish at once. */
     record Subscribers(List<Subscriber> subscribers) implements StreamMessage {
         static Subscribers decode(ByteReader reader) {

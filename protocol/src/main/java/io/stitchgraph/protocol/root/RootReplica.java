@@ -289,7 +289,7 @@ public final class RootReplica implements StateMachine {
         }
     }
 
-    public void handleCommand(RootCommand command) {
+    public void handleCommand(int senderId, RootCommand command) {
         RootLeader currentLeader = getLeader();
         int shardCount = context.settings().shardCount();
         if (currentLeader == null || witness == null) {
@@ -298,7 +298,9 @@ public final class RootReplica implements StateMachine {
         if (command instanceof RootCommand.Report report
                 && report.shardId() < shardCount
                 && witness.admitReport(report)) {
-            currentLeader.handleReport(report);
+            if (senderId == report.leaderId() || !currentLeader.hasAssigned(report)) {
+                currentLeader.handleReport(report);
+            }
         } else if (command instanceof RootCommand.ShardProgress progress
                 && progress.shardId() < shardCount
                 && witness.admitProgress(progress)) {

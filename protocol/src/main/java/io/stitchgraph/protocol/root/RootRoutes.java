@@ -43,7 +43,7 @@ public final class RootRoutes {
     }
 
     private void addHandlers() {
-        addHandler(RootCommand.class, (root, _, command) -> root.handleCommand(command));
+        addHandler(RootCommand.class, RootReplica::handleCommand);
         addHandler(
                 ReadVersionMessage.Query.class,
                 ReadVersionMessage.Query::isForRoot,

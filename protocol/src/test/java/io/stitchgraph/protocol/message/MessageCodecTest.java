@@ -149,6 +149,9 @@ class MessageCodecTest {
             new CallRequest(
                     1, Placement.ROOT, new GroupRequest.ManageOperations(new OperationRequest.ReadStatuses("a"))),
             new StreamMessage.FetchPlacement(4),
+            new StreamMessage.BackupSubscribe(List.of(1, 2), 3),
+            new StreamMessage.BackupUpdate(new StreamMessage.VersionUpdate(
+                    1, 2, 3, 4, List.of(), Bytes.EMPTY, null, ShippingStatus.NONE, 5, List.of())),
             new RootCommand.FenceShard(1, 2048, Recovery.FORCED),
             new WitnessMessage.Survivor(1, WitnessMessage.Need.TERM, -2, 3, new LogPosition(4, 5), List.of(6), 7, 8),
             new WitnessMessage.Grant(1, -2, 3, new LogPosition(4, 5)),

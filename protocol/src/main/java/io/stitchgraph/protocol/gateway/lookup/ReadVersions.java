@@ -86,6 +86,7 @@ public final class ReadVersions implements VersionSource {
         nextRoundId = context.platform().random().nextLong();
         relayBypassEndNanos = context.getNanoTime();
         refreshTask.runAligned(REFRESH_NANOS);
+        rootLink.setHedgeListener(this::bypassRelay);
     }
 
     @Override
@@ -116,6 +117,17 @@ public final class ReadVersions implements VersionSource {
                     completeRound(round, confirmed.version());
                 }
             }
+        }
+    }
+
+    /** A new round through the backup relay also completes those that the lagging relay holds. */
+    private void bypassRelay(long endNanos) {
+        if (endNanos - relayBypassEndNanos > 0) {
+            relayBypassEndNanos = endNanos;
+        }
+        if (!rounds.isEmpty() && rounds.getLast().isRelayed) {
+            rounds.forEach(round -> round.isRelayed = false);
+            confirmVersion(_ -> {});
         }
     }
 
