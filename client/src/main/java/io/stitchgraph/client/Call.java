@@ -451,7 +451,7 @@ final class Call<T> {
         lastAttempt = attempt;
         HedgeDelay hedgeDelay = route.hedgeDelay();
         if (hedgeDelay != null) {
-            hedgeDelay.recordLatency(nowNanos - startNanos);
+            transport.router.recordLatency(firstEndpoint, hedgeDelay, nowNanos - startNanos);
             if (attempt.isStreamed()) {
                 home.pacer.recordLatency(nowNanos - startNanos);
             }

@@ -32,6 +32,8 @@ final class Endpoint {
     final CallWindow writeWindow = new CallWindow(null, System.nanoTime());
     final CallWindow readWindow = new CallWindow(writeWindow, System.nanoTime());
 
+    final SlowCallScore slowCalls = new SlowCallScore();
+
     private final long promptNanos;
     private volatile Health health = Health.HEALTHY;
     private volatile long lastAnswerNanos = System.nanoTime();

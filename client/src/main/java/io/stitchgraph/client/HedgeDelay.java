@@ -12,10 +12,12 @@ final class HedgeDelay {
 
     private final long maxNanos;
     private volatile long estimateNanos;
+    private volatile long slowNanos;
 
     HedgeDelay(long maxNanos) {
         this.maxNanos = maxNanos;
         estimateNanos = maxNanos;
+        slowNanos = maxNanos;
     }
 
     long getNanos() {
@@ -24,11 +26,23 @@ final class HedgeDelay {
 
     void recordLatency(long latencyNanos) {
         long estimate = estimateNanos;
-        long step = estimate / 500;
-        long next = Math.min(
-                maxNanos, Math.max(MIN_NANOS, latencyNanos > estimate ? estimate + 49 * step : estimate - step));
+        long next = advanceEstimate(estimate, latencyNanos, 49);
         if (next != estimate) {
             estimateNanos = next;
         }
+    }
+
+    /** Adds latencyNanos to an estimate of the 90th percentile, and returns true if it is above that. */
+    boolean classifyLatency(long latencyNanos) {
+        long estimate = slowNanos;
+        slowNanos = advanceEstimate(estimate, latencyNanos, 9);
+        return latencyNanos > estimate;
+    }
+
+    private long advanceEstimate(long estimate, long latencyNanos, int raiseFactor) {
+        long step = estimate / 500;
+        return Math.min(
+                maxNanos,
+                Math.max(MIN_NANOS, latencyNanos > estimate ? estimate + raiseFactor * step : estimate - step));
     }
 }

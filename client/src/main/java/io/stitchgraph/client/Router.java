@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the server of each attempt: a write goes to the leader of its key's shard, a read to one of its replicas, and
- * anything else round-robin. A server that is unhealthy, marked avoid or in a distant zone is passed over. At some
+ * anything else round-robin. A server that is unhealthy, marked avoid, slow or in a distant zone is passed over. At some
  * rates, {@link WriteBatcher} decides for the writes of edges. Thread-safe.
  */
 final class Router {
@@ -30,6 +30,9 @@ final class Router {
     private final Supplier<@Nullable Endpoint> nextLeader = this::findNextLeader;
     private volatile View view;
 
+    /** Owned by the monitor's thread. */
+    private long viewNanos = System.nanoTime();
+
     Router(List<Endpoint> seeds) {
         view = new View(seeds, null, false);
     }
@@ -40,7 +43,23 @@ final class Router {
 
     void setView(View newView) {
         view = newView;
-        batcher.updateState(newView.candidates(), System.nanoTime());
+        long nowNanos = System.nanoTime();
+        batcher.updateState(newView.candidates(), nowNanos);
+        SlowCallScore.markSlowServers(
+                newView.candidates().stream()
+                        .filter(endpoint -> !endpoint.isAvoided() && !endpoint.isDistant)
+                        .map(endpoint -> endpoint.slowCalls)
+                        .toList(),
+                nowNanos - viewNanos);
+        viewNanos = nowNanos;
+    }
+
+    /** Takes the latency of a check whose first attempt went to endpoint. */
+    void recordLatency(Endpoint endpoint, HedgeDelay hedgeDelay, long latencyNanos) {
+        hedgeDelay.recordLatency(latencyNanos);
+        if (view.candidates().size() >= SlowCallScore.MIN_SERVER_COUNT) {
+            endpoint.slowCalls.recordCall(hedgeDelay.classifyLatency(latencyNanos));
+        }
     }
 
     /** Like {@link #selectEndpoint}, for a call that begins at startNanos. */
@@ -142,6 +161,8 @@ final class Router {
             return Integer.MAX_VALUE;
         }
         int healthRank = current.isClusterStalled() ? 0 : endpoint.getHealth().ordinal();
-        return 4 * healthRank + (endpoint.isAvoided() ? 2 : 0) + (endpoint.isDistant ? 1 : 0);
+        return 4 * healthRank
+                + (endpoint.isAvoided() ? 2 : 0)
+                + (endpoint.isDistant || endpoint.slowCalls.isSlow() ? 1 : 0);
     }
 }
