@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -40,13 +41,14 @@ import picocli.CommandLine.Parameters;
 /**
  * Counts the frames between simulated servers under the benchmark's default load, routed as the Java client does, on a
  * network with a round trip of 2.3 ms. Simulated servers take no CPU time, so the latencies show only round trips, syncs and batching delays.
+ * With --loaded-network, packets cost time and machines stall, as on the machines of docs/scaling.md.
  *
  * <pre>
  * TrafficMeter SERVER_COUNT EDGES_PER_SECOND QUERIES_PER_SECOND [OPTIONS]
  * </pre>
  */
 public final class TrafficMeter {
-    private static final Duration WARMUP = Duration.ofMillis(300);
+
     /** Servers measure their round trips, which bound the pacing, only while there are checks. */
     private static final Duration PROBING_DELAY = Duration.ofSeconds(4);
 
@@ -64,6 +66,7 @@ public final class TrafficMeter {
     private static final int CLIENT_COUNT = 24;
 
     private final int serverCount;
+    private final Duration warmup;
     private final long batchNanos;
     private final @Nullable Batch[] batches = new Batch[CLIENT_COUNT];
     private final Set<ClientFrame> clientFrames = new HashSet<>();
@@ -77,7 +80,9 @@ public final class TrafficMeter {
     private final List<Long> readNanos = new ArrayList<>();
     private final ClientRouter router;
     private FrameCounts frameTypes = new FrameCounts();
+    private StepBreakdown steps = new StepBreakdown(List.of());
     private List<Integer> gatewayIds;
+    private @Nullable RemoteClients remoteClients;
     private long position;
     private int requestPaymentCount = 1;
 
@@ -116,6 +121,9 @@ public final class TrafficMeter {
         @Option(names = "--delay-micros", description = "The mean of a random delay at each end of a link.")
         int delayMicros;
 
+        @Option(names = "--loaded-network", description = "Uses LoadedNetwork, and counts the clients' own trips.")
+        boolean hasLoadedNetwork;
+
         @Option(names = "--request-payments", description = "400 payments have 1,000 edges.")
         int requestPaymentCount = 1;
 
@@ -124,6 +132,12 @@ public final class TrafficMeter {
 
         @Option(names = "--checkpoint-bytes", description = "It also sets the rate from which the root uses a chain.")
         int checkpointBytes = 32 << 20;
+
+        @Option(names = "--preload-requests", description = "Each has 1,000 edges.")
+        int preloadRequestCount = 4 * PRELOAD_REQUEST_COUNT;
+
+        @Option(names = "--warmup-millis", description = "Clients need about 1,500 to find the slow servers.")
+        int warmupMillis = 300;
 
         @Option(names = "--millis")
         int durationMillis = 250;
@@ -152,12 +166,14 @@ public final class TrafficMeter {
                 "0",
                 "--relay-threshold=" + relayThreshold,
                 "--dedicated-threshold=" + dedicatedThreshold,
+                "--preload-requests=" + PRELOAD_REQUEST_COUNT,
                 "--checkpoint-bytes=" + (256 << 10)));
     }
 
     /** Starts the cluster and preloads it. */
     TrafficMeter(Options options) {
         serverCount = options.serverCount;
+        warmup = Duration.ofMillis(options.warmupMillis);
         batchNanos = 1000L * options.batchMicros;
         gatewayIds = IntStream.range(0, serverCount).boxed().toList();
         var servers = GraphCluster.createAddresses(serverCount);
@@ -177,7 +193,7 @@ public final class TrafficMeter {
         cluster.waitUntilReady();
         router = new ClientRouter(cluster, random);
         router.watchServer(serverCount / 2);
-        for (int index = 0; index < PRELOAD_REQUEST_COUNT; index++) {
+        for (int index = 0; index < options.preloadRequestCount; index++) {
             sendWrite(PRELOAD_REQUEST_PAYMENTS);
             cluster.getScheduler().runFor(Duration.ofMillis(5));
         }
@@ -187,13 +203,9 @@ public final class TrafficMeter {
     public static void main(String[] arguments) {
         Options options = CommandLine.populateCommand(new Options(), arguments);
         var meter = new TrafficMeter(options);
-        for (int index = 0; index < 3 * PRELOAD_REQUEST_COUNT; index++) {
-            meter.sendWrite(PRELOAD_REQUEST_PAYMENTS);
-            meter.cluster.getScheduler().runFor(Duration.ofMillis(5));
-        }
-        meter.cluster.getScheduler().runFor(SHIPPING_DELAY);
         meter.gatewayIds.forEach(
                 id -> meter.cluster.getNetwork().setServerDelay(id, Duration.ofNanos(1000L * options.delayMicros)));
+        LoadedNetwork network = options.hasLoadedNetwork ? meter.useLoadedNetwork(options.seed) : null;
         meter.measureRoundTrips();
         // A request of whole rounds has a fixed number of edges.
         meter.position = Math.ceilDiv(meter.position, SyntheticGraph.ROUND_PAYMENTS) * SyntheticGraph.ROUND_PAYMENTS;
@@ -203,6 +215,20 @@ public final class TrafficMeter {
         System.out.printf(
                 "%s%n%s%nper second: %s%n%s%n",
                 meter.frameTypes.formatRates(duration), traffic, meter.counterRates, meter.takeLatencies());
+        System.out.println(meter.steps.formatDurations(meter.cluster));
+        if (network != null) {
+            System.out.printf(
+                    "echo %s%n%s%n",
+                    formatPercentiles(network.getEchoNanos()),
+                    Objects.requireNonNull(meter.remoteClients).formatCounts());
+        }
+    }
+
+    private LoadedNetwork useLoadedNetwork(long seed) {
+        var network = new LoadedNetwork(cluster, CLIENT_COUNT * serverCount / 200 + 1, seed);
+        cluster.getNetwork().setDelayModel(network);
+        remoteClients = new RemoteClients(cluster, network, random);
+        return network;
     }
 
     /** Runs a light load until the servers know their round trips. */
@@ -238,11 +264,16 @@ public final class TrafficMeter {
     }
 
     Traffic measureTraffic(int edgeRate, int queryRate, Duration duration) {
-        startLoad(edgeRate, queryRate, WARMUP.plus(duration));
-        cluster.getScheduler().runFor(WARMUP);
+        startLoad(edgeRate, queryRate, warmup.plus(duration));
+        cluster.getScheduler().runFor(warmup);
         writeNanos.clear();
         readNanos.clear();
         frameTypes = new FrameCounts();
+        endStalls();
+        steps = new StepBreakdown(cluster.getStatuses());
+        if (remoteClients != null) {
+            remoteClients.resetCounts();
+        }
         clientFrames.clear();
         refusalCounts.clear();
         Map<String, Long> startCounts = cluster.sumCounters();
@@ -262,6 +293,7 @@ public final class TrafficMeter {
             return true;
         });
         cluster.getScheduler().runFor(duration);
+        endStalls();
         cluster.sumCounters().forEach((name, count) -> {
             long increase = count - startCounts.getOrDefault(name, 0L);
             counterRates.compute(name, (_, _) -> increase == 0 ? null : increase * 1000 / duration.toMillis());
@@ -282,6 +314,13 @@ public final class TrafficMeter {
                 Arrays.stream(sentBytes).sum() / serverCount * 1000 / duration.toMillis());
     }
 
+    /** A server that a {@link LoadedNetwork} has paused has no status. */
+    private void endStalls() {
+        if (remoteClients != null) {
+            cluster.getServerIds().forEach(id -> cluster.getServer(id).resume());
+        }
+    }
+
     private void scheduleArrivals(double rate, long endNanos, Runnable sender) {
         if (rate > 0 && cluster.getScheduler().getNanoTime() < endNanos) {
             cluster.getScheduler().schedule((long) (random.nextExponential() * 1e9 / rate), () -> {
@@ -299,6 +338,15 @@ public final class TrafficMeter {
                         new Edge(encodeKey(edge.source()), encodeKey(edge.target()), Keys.encodeKey(edge.getType())))
                 .toList();
         position += paymentCount;
+        List<byte[]> checkKeys = List.of(edges.getLast().target());
+        if (remoteClients != null) {
+            remoteClients.<Components>sendCall(
+                    new String(edges.getFirst().source(), StandardCharsets.UTF_8),
+                    /* isWrite= */ true,
+                    writeNanos::add,
+                    (service, callback) -> service.writeEdges(edges, checkKeys, TIMEOUT_MILLIS, callback));
+            return;
+        }
         OptionalInt routedId = paymentCount > 1
                 ? OptionalInt.empty()
                 : router.findWriteServer(edges.stream()
@@ -308,28 +356,34 @@ public final class TrafficMeter {
                 routedId,
                 paymentCount == 1,
                 writeNanos,
-                (service, callback) ->
-                        service.writeEdges(edges, List.of(edges.getLast().target()), TIMEOUT_MILLIS, callback));
+                (service, callback) -> service.writeEdges(edges, checkKeys, TIMEOUT_MILLIS, callback));
     }
 
     private void sendRead() {
         var edge = graph.getPayment(random.nextLong(position)).edges().getFirst();
         byte[] source = encodeKey(edge.source());
-        OptionalInt routedId = router.findReadServer(graph.getKeyCodec().formatKey(edge.source()));
+        String sourceKey = graph.getKeyCodec().formatKey(edge.source());
+        OptionalInt routedId = router.findReadServer(sourceKey);
         if (random.nextBoolean()) {
-            this.<Components>callGateway(
+            this.<Components>callReader(
+                    sourceKey,
                     routedId,
-                    /* isBatched= */ false,
-                    readNanos,
                     (service, callback) ->
                             service.readComponents(List.of(source), ReadMode.FRESH, TIMEOUT_MILLIS, callback));
         } else {
-            this.<Connected>callGateway(
+            this.<Connected>callReader(
+                    sourceKey,
                     routedId,
-                    /* isBatched= */ false,
-                    readNanos,
                     (service, callback) -> service.readConnected(
                             source, encodeKey(edge.target()), ReadMode.FRESH, TIMEOUT_MILLIS, callback));
+        }
+    }
+
+    private <T> void callReader(String key, OptionalInt routedId, BiConsumer<GraphService, Callback<T>> call) {
+        if (remoteClients != null) {
+            remoteClients.sendCall(key, /* isWrite= */ false, readNanos::add, call);
+        } else {
+            callGateway(routedId, /* isBatched= */ false, readNanos, call);
         }
     }
 

@@ -25,6 +25,7 @@ public final class SimulatedNetwork {
     private final Map<Integer, Host> hosts = new TreeMap<>();
     private NetworkConditions conditions = NetworkConditions.RELIABLE;
     private FrameFilter filter = (senderId, receiverId, frame) -> true;
+    private @Nullable DelayModel delayModel;
     private long frameCount;
     private long byteCount;
 
@@ -37,6 +38,16 @@ public final class SimulatedNetwork {
     public interface FrameFilter {
         /** Returns false to drop frame. */
         boolean acceptFrame(int senderId, int receiverId, byte[] frame);
+    }
+
+    /** Decides when each frame arrives. It must keep the order of each link. */
+    public interface DelayModel {
+        void transmitFrame(int senderId, int receiverId, int byteCount, Runnable onArrival);
+    }
+
+    /** From now on, model replaces all other delays of frames. */
+    public void setDelayModel(DelayModel model) {
+        delayModel = model;
     }
 
     public void setConditions(NetworkConditions newConditions) {
@@ -142,6 +153,16 @@ public final class SimulatedNetwork {
 
     private void transmitFrame(Host sender, Endpoint receiver, byte[] frame) {
         Host target = receiver.host;
+        Runnable onArrival = () -> {
+            Network.Listener listener = receiver.getListener(sender);
+            if (listener != null) {
+                receiver.loop.execute(() -> listener.handleFrame(sender.serverId, frame));
+            }
+        };
+        if (delayModel != null) {
+            delayModel.transmitFrame(sender.serverId, target.serverId, frame.length, onArrival);
+            return;
+        }
         if (target.inboundNanosPerByte > 0 && !target.equals(sender)) {
             target.inboundDrainNanos = Math.max(target.inboundDrainNanos, scheduler.getNanoTime())
                     + frame.length * target.inboundNanosPerByte;
@@ -151,12 +172,7 @@ public final class SimulatedNetwork {
         if (drawEvent(conditions.reorderProbability())) {
             delayNanos += random.nextLong(conditions.maxReorderDelay().toNanos() + 1);
         }
-        scheduler.schedule(delayNanos, () -> {
-            Network.Listener listener = receiver.getListener(sender);
-            if (listener != null) {
-                receiver.loop.execute(() -> listener.handleFrame(sender.serverId, frame));
-            }
-        });
+        scheduler.schedule(delayNanos, onArrival);
     }
 
     private long drawInOrderDelayNanos(Host sender, Host receiver) {
