@@ -86,9 +86,9 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 8;
     }
 
-    /** Returns the bound on the filter of banned keys of each of gatewayCount gateways. Each has all keys. */
-    public long getBanFilterBytes(int gatewayCount) {
-        return heapBytes / 32 / Math.max(4, gatewayCount);
+    /** Returns the bound on the filter of banned keys, which the gateways share. */
+    public long getBanFilterBytes() {
+        return heapBytes / 32;
     }
 
     /** Returns the bound on the table of the ball filter. The server that builds a new one has two meanwhile. */

@@ -27,6 +27,7 @@ import io.stitchgraph.protocol.coordinator.OperationFollower;
 import io.stitchgraph.protocol.coordinator.OperationJob;
 import io.stitchgraph.protocol.gateway.Gateway;
 import io.stitchgraph.protocol.gateway.lookup.ReadVersions;
+import io.stitchgraph.protocol.gateway.search.BanFilter;
 import io.stitchgraph.protocol.job.JobHost;
 import io.stitchgraph.protocol.job.WorkerPlanner;
 import io.stitchgraph.protocol.link.FrameRouter;
@@ -85,6 +86,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final ReadVersions readVersions;
     private final Gateway gateway;
     private final GatewayLoops gatewayLoops;
+    private final BanFilter banFilter;
     private final BallFilter ballFilter;
     private final LocalReplicas replicas;
     private final RecoveryEpochsFilter recoveryEpochsFilter;
@@ -117,12 +119,13 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         gossip = new PlacementGossip(context);
         readVersions = new ReadVersions(context, rootLink);
         gateway = new Gateway(context, readVersions, this);
-        gatewayLoops = new GatewayLoops(
-                context, gateway, readVersions, this::acceptsWrites, this::findServingShard, this::addBallDemands);
+        gatewayLoops =
+                new GatewayLoops(context, gateway, readVersions, this::acceptsWrites, this::findServingShard, this);
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(
                 context, foundingPlacement, host, rootLink, gateway.getGroupCaller(), this::getMaxRebuildBytes);
+        banFilter = new BanFilter(context, gateway.getGroupCaller());
         ballFilter = new BallFilter(
                 context,
                 gateway.getGroupCaller(),
@@ -327,6 +330,16 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     @Override
+    public BanFilter getBanFilter() {
+        return banFilter;
+    }
+
+    @Override
+    public void loadMissingBans() {
+        banFilter.loadMissingBans();
+    }
+
+    @Override
     public void addBallDemands(List<BallMessage.Demand> demands) {
         ballFilter.addDemands(demands);
     }
@@ -384,6 +397,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     private void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
+        banFilter.handleVersionUpdate(versionUpdate);
         gateway.handleVersionUpdate(versionUpdate);
         gatewayLoops.handleVersionUpdate(versionUpdate);
         ballFilter.handleVersionUpdate(versionUpdate);

@@ -56,18 +56,17 @@ import io.stitchgraph.protocol.gateway.read.SummaryRead;
 import io.stitchgraph.protocol.gateway.read.TimeReads;
 import io.stitchgraph.protocol.gateway.read.VersionCheck;
 import io.stitchgraph.protocol.gateway.read.WriteFence;
+import io.stitchgraph.protocol.gateway.search.SearchHost;
 import io.stitchgraph.protocol.gateway.search.Searches;
 import io.stitchgraph.protocol.gateway.upload.OperationCalls;
 import io.stitchgraph.protocol.gateway.upload.StageCalls;
 import io.stitchgraph.protocol.gateway.write.Writes;
-import io.stitchgraph.protocol.message.BallMessage;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.metadata.RestoreState;
 import io.stitchgraph.protocol.placement.Placement;
-import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,7 +89,7 @@ public final class Gateway implements GraphService {
     private static final int HUBS_COST = MAX_LISTING_COST / 16;
 
     /** The calls that concern this server and not the graph. */
-    public interface Administration {
+    public interface Administration extends SearchHost {
         ServerStatus getStatus();
 
         void bootstrapServer(Callback<Integer> callback);
@@ -101,13 +100,6 @@ public final class Gateway implements GraphService {
 
         /** Returns true if this server has a replica of shardId that is in contact with a leader and a majority. */
         boolean acceptsWrites(int shardId);
-
-        /** Returns null unless this server has a replica of shardId that may answer, and has cached neighborhoods. */
-        @Nullable
-        CachedNeighborhoods findNeighborhoods(int shardId);
-
-        /** Passes on the counts of the searches that have needed the ball filter. */
-        void addBallDemands(List<BallMessage.Demand> demands);
     }
 
     private final ServerContext context;
@@ -133,7 +125,7 @@ public final class Gateway implements GraphService {
         listings = new Listings(services);
         hubs = new HubFinder(services);
         writes = new Writes(services, administration::acceptsWrites);
-        searches = new Searches(services, administration::findNeighborhoods, administration::addBallDemands);
+        searches = new Searches(services, administration);
         stageCalls = new StageCalls(context, services.dispatcher());
         imports = new ImportCalls(services);
         operations = new OperationCalls(services, imports);

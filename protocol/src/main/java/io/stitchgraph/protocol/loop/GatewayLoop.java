@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.gateway.search.BanFilter;
 import io.stitchgraph.protocol.message.BallMessage;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -41,6 +42,7 @@ final class GatewayLoop implements Gateway.Administration {
     private final GatewayLoops link;
     private final ServerContext mainContext;
 
+    private final BanFilter banFilter;
     private final EventLoop mainLoop;
     private final ServerContext context;
     private final MessageRouter router = new MessageRouter();
@@ -63,6 +65,7 @@ final class GatewayLoop implements Gateway.Administration {
             ServerSnapshot firstSnapshot) {
         this.link = link;
         this.mainContext = mainContext;
+        banFilter = link.getSearchHost().getBanFilter();
         mainLoop = mainContext.platform().loop();
         snapshot = firstSnapshot;
         context = new ServerContext(
@@ -143,8 +146,18 @@ final class GatewayLoop implements Gateway.Administration {
     }
 
     @Override
+    public BanFilter getBanFilter() {
+        return banFilter;
+    }
+
+    @Override
+    public void loadMissingBans() {
+        addMainTask(banFilter::loadMissingBans);
+    }
+
+    @Override
     public void addBallDemands(List<BallMessage.Demand> demands) {
-        addMainTask(() -> link.addBallDemands(demands));
+        addMainTask(() -> link.getSearchHost().addBallDemands(demands));
     }
 
     @Override

@@ -10,7 +10,7 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
 import io.stitchgraph.protocol.gateway.lookup.VersionSource;
-import io.stitchgraph.protocol.message.BallMessage;
+import io.stitchgraph.protocol.gateway.search.SearchHost;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.MonitorMessage;
@@ -62,7 +62,7 @@ public final class GatewayLoops {
     private final VersionSource versions;
     private final IntPredicate acceptsWrites;
     private final IntFunction<@Nullable ShardReplica> servingShards;
-    private final Consumer<List<BallMessage.Demand>> onBallDemands;
+    private final SearchHost searchHost;
     private final CoalescingTask flushTask;
     private final CoalescingTask refreshTask;
     private final List<Link> links = new ArrayList<>();
@@ -73,8 +73,8 @@ public final class GatewayLoops {
             VersionSource versions,
             IntPredicate acceptsWrites,
             IntFunction<@Nullable ShardReplica> servingShards,
-            Consumer<List<BallMessage.Demand>> onBallDemands) {
-        this.onBallDemands = onBallDemands;
+            SearchHost searchHost) {
+        this.searchHost = searchHost;
         this.servingShards = servingShards;
         this.context = context;
         this.mainGateway = mainGateway;
@@ -152,8 +152,9 @@ public final class GatewayLoops {
                 .sum();
     }
 
-    void addBallDemands(List<BallMessage.Demand> demands) {
-        onBallDemands.accept(demands);
+    /** Returns that of the protocol loop. */
+    SearchHost getSearchHost() {
+        return searchHost;
     }
 
     /** Runs a batch of the gateway with loopIndex, which knows that latestVersion is committed. */

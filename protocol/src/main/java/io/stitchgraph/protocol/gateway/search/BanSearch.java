@@ -54,9 +54,11 @@ final class BanSearch {
         this.onResult = onResult;
         levels = new BreadthFirstSearch(traversal, roots);
         nodes = levels.getNodes();
-        filter = traversal.services.banFilter();
+        filter = traversal.services.host().getBanFilter();
         checkedCount = nodes.getCount();
-        filter.loadMissingBans();
+        if (!filter.isCurrent()) {
+            traversal.services.host().loadMissingBans();
+        }
     }
 
     /** Call it once, before or after the first {@link #advanceSearch}. */

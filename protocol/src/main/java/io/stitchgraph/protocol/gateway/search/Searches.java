@@ -14,13 +14,10 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.call.Admission;
 import io.stitchgraph.protocol.gateway.read.Services;
-import io.stitchgraph.protocol.message.BallMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
-import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the searches of one gateway. Those of checks have a limit of their own. Owned by the event loop. */
@@ -31,10 +28,7 @@ public final class Searches {
     private final Admission checkSearches;
     private final Admission pathReads;
 
-    public Searches(
-            Services gateway,
-            IntFunction<@Nullable CachedNeighborhoods> localCachesByShard,
-            Consumer<List<BallMessage.Demand>> onBallDemands) {
+    public Searches(Services gateway, SearchHost host) {
         ServerContext context = gateway.context();
         var edgeVersions = new EdgeVersions(gateway);
         var longSearches = new LongSearchQueue(context);
@@ -45,11 +39,10 @@ public final class Searches {
                 : budget.getCheckSearchBytes() / context.gatewayCount();
         services = new SearchServices(
                 gateway,
-                localCachesByShard,
+                host,
                 new NeighborhoodReads(context, gateway.dispatcher(), edgeVersions, readWindow),
                 edgeVersions,
-                new BanFilter(context, gateway.dispatcher()),
-                new BallView(gateway, onBallDemands),
+                new BallView(gateway, host::addBallDemands),
                 new HubCache(edgeVersions, budget.getSearchCacheBytes() / context.gatewayCount()),
                 readWindow,
                 longSearches,
@@ -59,7 +52,6 @@ public final class Searches {
     }
 
     public void handleVersionUpdate(StreamMessage.VersionUpdate update) {
-        services.banFilter().handleVersionUpdate(update);
         services.edgeVersions().handleVersionUpdate(update);
         services.balls().handleVersionUpdate(update);
         services.hubs().clearAfterRemoval();

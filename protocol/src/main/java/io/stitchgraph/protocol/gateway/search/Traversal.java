@@ -164,7 +164,7 @@ final class Traversal {
         ServerContext context = getContext();
         CachedNeighborhoods cache = localReadCount == MAX_LOCAL_READS
                 ? null
-                : services.localCachesByShard().apply(context.partitioner().getShard(keyHash));
+                : services.host().findNeighborhoods(context.partitioner().getShard(keyHash));
         Neighborhood page = cache == null ? null : cache.findNeighborhood(key, keyHash, version, maxDegree, pageBytes);
         if (page != null) {
             localReadCount++;

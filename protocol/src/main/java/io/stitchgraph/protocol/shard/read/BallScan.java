@@ -19,6 +19,8 @@ import io.stitchgraph.storage.edge.Removal;
 import io.stitchgraph.storage.edge.RemovalRule;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -39,7 +41,7 @@ final class BallScan {
     private final BooleanSupplier isAbandoned;
     private final Consumer<@Nullable Bytes> onResult;
     private final ByteWriter result = new ByteWriter();
-    private final ByteWriter neighbors = new ByteWriter();
+    private final LongArrayList neighbors = new LongArrayList();
 
     /** onResult receives the payload, or null to refuse. */
     BallScan(
@@ -172,19 +174,20 @@ final class BallScan {
                 }));
     }
 
+    /** Lists each neighbor once, because two nodes often have many edges of different types. */
     private void writeNode(NextPage node, Neighborhood page, long afterVersion) {
         Partitioner partitioner = context.partitioner();
         var entry = new NeighborEntry();
-        int count = 0;
-        neighbors.truncate(0);
+        neighbors.clear();
         for (ByteReader entries = page.entries(); entries.hasRemaining(); ) {
             if (entry.readEntry(entries).getVersion() > afterVersion) {
-                long keyHash = partitioner.hashKey(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-                neighbors.writeVarint(partitioner.getShard(keyHash)).writeInt(Partitioner.getFingerprint(keyHash));
-                count++;
+                neighbors.add(partitioner.hashKey(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength()));
             }
         }
-        result.writeInt(node.fingerprint()).writeVarint(count).writeRaw(neighbors.getArray(), 0, neighbors.getLength());
+        var distinctHashes = new LongOpenHashSet(neighbors);
+        result.writeInt(node.fingerprint()).writeVarint(distinctHashes.size());
+        distinctHashes.forEach(keyHash ->
+                result.writeVarint(partitioner.getShard(keyHash)).writeInt(Partitioner.getFingerprint(keyHash)));
         result.writeBoolean(page.nextPosition().length > 0);
         if (page.nextPosition().length > 0) {
             new NextPage(node.fingerprint(), node.key(), page.nextPosition()).encode(result);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Slice;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.RecordingServer;
 import io.stitchgraph.protocol.cluster.RecordingServer.Sent;
 import io.stitchgraph.protocol.gateway.call.Dispatcher;
@@ -14,7 +15,9 @@ import io.stitchgraph.protocol.message.CallResponse.Status;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.ShippingStatus;
 import io.stitchgraph.protocol.message.StreamMessage;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class BanFilterTest {
@@ -52,8 +55,28 @@ final class BanFilterTest {
         assertThat(filter.isCompleteAt(15)).isFalse();
     }
 
-    /** Passes a version without bans, and returns the requests of the load that a search then starts. */
+    @Test
+    void growsWithoutAnotherLoad() {
+        startLoad(0, 10).forEach(request -> respond(request, Status.OK));
+        server.runForMillis(200);
+        int[] hashes = new Random(1).ints(100_000).toArray();
+        var writer = new ByteWriter();
+        Arrays.stream(hashes).forEach(writer::writeInt);
+
+        assertThat(startLoad(10, 11, Bytes.wrap(writer))).isEmpty();
+
+        assertThat(filter.isCompleteAt(11)).isTrue();
+        assertThat(Arrays.stream(hashes).allMatch(filter::mayContainHash)).isTrue();
+        assertThat(new Random(2).ints(100_000).filter(filter::mayContainHash).count())
+                .isLessThan(20);
+    }
+
     private List<Sent<CallRequest>> startLoad(long previousVersion, long version) {
+        return startLoad(previousVersion, version, Bytes.EMPTY);
+    }
+
+    /** Passes a version, and returns the requests of the load that a search then starts. */
+    private List<Sent<CallRequest>> startLoad(long previousVersion, long version, Bytes banHashes) {
         server.runTask(() -> {
             filter.handleVersionUpdate(new StreamMessage.VersionUpdate(
                     0,
@@ -62,7 +85,7 @@ final class BanFilterTest {
                     version,
                     List.of(),
                     Bytes.EMPTY,
-                    Bytes.EMPTY,
+                    banHashes,
                     ShippingStatus.NONE,
                     0,
                     List.of()));
