@@ -152,6 +152,26 @@ class RemovalCatchUpTest {
         removals.script.recoverAndAudit();
     }
 
+    /** Each device returns as a part of its own, long after the reservation, and then once more as many do. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void needsOneAttemptWhenWritesUseUpTheSpareLabels(int shardCount) {
+        removals = new ScriptedRemovals(1, 6, shardCount, 8);
+        activeVersion = removals.writeEdges(createStar("active", 50));
+        long version = removals.writeEdges(createStar("device", 2_000));
+
+        int attemptCount = runRemoval(version, () -> writePhoneEdges(0, 400), () -> writePhoneEdges(400, 2_000));
+
+        assertThat(attemptCount).isOne();
+        assertThat(removals.script.readNode(0, "device1999").size()).isEqualTo(2);
+    }
+
+    private void writePhoneEdges(int startIndex, int endIndex) {
+        removals.writeEdges(IntStream.range(startIndex, endIndex)
+                .mapToObj(index -> createEdge("device" + index, "phone" + index))
+                .toList());
+    }
+
     private void changeSmallComponent(List<String> keys, List<String> bannedKeys) {
         String key = drawElement(random, keys);
         if (drawChance(random, 0.6) && !bannedKeys.isEmpty()) {

@@ -208,6 +208,18 @@ public sealed interface StageRequest extends GroupRequest {
         }
     }
 
+    /** Like reserve, in place of the attempt's open stage, if that has stageId. Sent from cluster version 7. */
+    record ReplaceStage(long stageId, Reserve reserve) implements ForRoot {
+        static ReplaceStage decode(ByteReader reader) {
+            return new ReplaceStage(reader.readVarint(), Reserve.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            reserve.encode(writer.writeVarint(stageId));
+        }
+    }
+
     /** Holds back reports for up to timeoutMillis. The response has the version, and the labels of the ranking. */
     record Pause(long stageId, int timeoutMillis) implements ForRoot {
         static Pause decode(ByteReader reader) {

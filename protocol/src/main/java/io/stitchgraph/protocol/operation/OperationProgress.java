@@ -7,7 +7,7 @@ import io.stitchgraph.platform.ByteWriter;
  * How far an upload or an attempt has come. Soft state.
  *
  * @param fraction from 0 to 1, of the whole upload or attempt
- * @param elapsedMillis since the upload or attempt began
+ * @param elapsedMillis since the upload or attempt began, or 0 if fraction does not follow the time
  */
 public record OperationProgress(String phase, double fraction, long elapsedMillis) {
     private static final double MIN_FRACTION_FOR_ESTIMATE = 0.02;
@@ -23,6 +23,6 @@ public record OperationProgress(String phase, double fraction, long elapsedMilli
 
     /** Returns the time left at the rate so far, or -1 if it is too early to tell. */
     public long estimateRemainingMillis() {
-        return fraction < MIN_FRACTION_FOR_ESTIMATE ? -1 : (long) (elapsedMillis * (1 - fraction) / fraction);
+        return fraction < MIN_FRACTION_FOR_ESTIMATE || elapsedMillis == 0 ? -1 : (long) (elapsedMillis * (1 - fraction) / fraction);
     }
 }

@@ -228,8 +228,10 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
     }
 
     private void startFullPlanner(long version, RemovalSet removals) {
+        Consumer<int[]> onLabelsUsedUp = labelCounts -> attempt.replaceStage(
+                labelCounts, reserved -> stageRemoval(reserved, version, /* planNanos= */ 0, removals));
         startPlanner(
-                new FullPlanner(context, jobs, attempt, record.attempt().number(), removals, suspectIds),
+                new FullPlanner(context, jobs, attempt, record.attempt().number(), removals, suspectIds, onLabelsUsedUp),
                 version,
                 removals);
     }

@@ -86,8 +86,8 @@ public final class StagingAttempt {
     private final OperationJob.Listener listener;
     private final DoubleSupplier phaseProgress;
     private final CoalescingTask progressTask;
-    private final SwitchPolicy policy = new SwitchPolicy();
     private final int[] awaitedChunkCounts;
+    private SwitchPolicy policy = new SwitchPolicy();
     private Phase phase;
     private long phaseStartNanos;
     private long reservationStartNanos;
@@ -201,10 +201,21 @@ public final class StagingAttempt {
     public void reserveLabels(int[] labelCounts, Consumer<StageCalls.Reservation> next) {
         reservationStartNanos = context.getNanoTime();
         calls.reserveLabels(
-                record, record.attempt().number(), labelCounts, this::isClosed, createCallback(reservation -> {
+                record, record.attempt().number(), stageId, labelCounts, this::isClosed, createCallback(reservation -> {
                     stageId = reservation.stageId();
                     next.accept(reservation);
                 }));
+    }
+
+    /** Like {@link #reserveLabels}, in place of the open stage, whose chunks are dropped. It ends the current round and its pause. */
+    public void replaceStage(int[] labelCounts, Consumer<StageCalls.Reservation> next) {
+        resumeWrites();
+        pause = null;
+        isPausedRoundRunning = false;
+        policy = new SwitchPolicy();
+        Arrays.fill(awaitedChunkCounts, 0);
+        enterPhase(Phase.CATCHING_UP);
+        reserveLabels(labelCounts, next);
     }
 
     public void awaitChunks(int[] chunkCounts, Runnable next) {

@@ -247,6 +247,11 @@ public final class EdgeStore implements AutoCloseable {
                 () -> context.loop.execute(onDone));
     }
 
+    /** Returns how far the rewrite of {@link #dropHiddenEntries} has come, or 0 if that is unknown. */
+    public int estimatePurgePercent() {
+        return content.estimatePurgePercent();
+    }
+
     /** Returns whether an added removal would hide an edge that was written only at its version. */
     public boolean isRemoved(VersionedEdge written) {
         EdgeView entry = EdgeView.createFor(written.edge(), context.partitioner);

@@ -53,11 +53,12 @@ final class Purge {
 
     /** Returns runs without those that this purge has written before a restore. */
     List<FileRun> selectInputs(List<FileRun> runs) {
-        return runs.stream()
-                .filter(run -> fileNameSuffix.isEmpty()
-                        || !run.files.stream()
-                                .allMatch(file -> file.descriptor.name().endsWith(fileNameSuffix)))
-                .toList();
+        return runs.stream().filter(run -> !run.files.stream().allMatch(this::hasWritten)).toList();
+    }
+
+    /** Returns false if no progress is recorded. */
+    boolean hasWritten(RunFile file) {
+        return !fileNameSuffix.isEmpty() && file.descriptor.name().endsWith(fileNameSuffix);
     }
 
     /** Returns the filter of the next full merge. */

@@ -212,6 +212,14 @@ final class StoreContent {
         }
     }
 
+    /** Returns the percentage of the files' bytes that the running purge has written, or 0 if it records no progress. */
+    int estimatePurgePercent() {
+        Purge current = purge;
+        return current == null || runBytes == 0
+                ? 0
+                : (int) (100 * listFiles().stream().filter(current::hasWritten).mapToLong(RunFile::getFileBytes).sum() / runBytes);
+    }
+
     /** Returns whether a purge is running, and the disk has no space for its next file. */
     boolean lacksSpaceForPurge() {
         return purge != null && context.diskBudget.getRetentionBytes() < Math.min(runBytes, getMaxFileBytes(0));

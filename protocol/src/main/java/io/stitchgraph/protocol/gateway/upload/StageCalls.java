@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.gateway.upload;
 
+import io.stitchgraph.core.label.LabelStage;
+
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.Labels;
@@ -93,16 +95,22 @@ public final class StageCalls {
         callLeader(shardId, append, isCancelled, callback, response -> callback.handleSuccess(response.value()));
     }
 
-    /** Opens the attempt's only stage, after the stage of any other operation has ended. */
+    /**
+     * Opens the attempt's stage, after the stage of any other operation has ended.
+     *
+     * @param replacedStageId the attempt's open stage, or {@link LabelStage#NO_STAGE} if it has none
+     */
     public void reserveLabels(
             OperationRecord load,
             int attempt,
+            long replacedStageId,
             int[] labelCounts,
             BooleanSupplier isCancelled,
             Callback<Reservation> callback) {
+        var reserve = new StageRequest.Reserve(load.id(), attempt, load.recoveryRevision(), labelCounts);
         callLeader(
                 Placement.ROOT,
-                new StageRequest.Reserve(load.id(), attempt, load.recoveryRevision(), labelCounts),
+                replacedStageId == LabelStage.NO_STAGE ? reserve : new StageRequest.ReplaceStage(replacedStageId, reserve),
                 isCancelled,
                 callback,
                 response -> callback.handleSuccess(new Reservation(

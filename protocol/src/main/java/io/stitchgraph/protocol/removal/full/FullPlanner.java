@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.removal.full;
 
+import java.util.stream.IntStream;
+
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
@@ -31,16 +33,24 @@ public final class FullPlanner implements RemovalPlanner {
     private final int ruleCount;
     private final int attemptNumber;
     private final int heavyThreshold;
+    private final Consumer<int[]> onLabelsUsedUp;
+    private int[] plannedCounts = {};
     private int[] labelCounts = {};
 
-    /** Starts the workers. It avoids the servers in suspectIds, and appends to those if it fails. */
+    /**
+     * Starts the workers. It avoids the servers in suspectIds, and appends to those if it fails.
+     *
+     * @param onLabelsUsedUp runs in place of a round's continuation, with the label counts of the stage that the next round needs
+     */
     public FullPlanner(
             ServerContext context,
             JobHost jobs,
             StagingAttempt attempt,
             int attemptNumber,
             RemovalSet removals,
-            SequencedSet<Integer> suspectIds) {
+            SequencedSet<Integer> suspectIds,
+            Consumer<int[]> onLabelsUsedUp) {
+        this.onLabelsUsedUp = onLabelsUsedUp;
         this.attempt = attempt;
         this.attemptNumber = attemptNumber;
         heavyThreshold = context.settings().heavyThreshold();
@@ -66,11 +76,9 @@ public final class FullPlanner implements RemovalPlanner {
     @Override
     public void planRemoval(long version, Consumer<int[]> next) {
         runCommand(new RemovalCommand.Plan(version), (_, firstResults) -> {
-            int[] plannedCounts = readUnitCounts(firstResults);
+            plannedCounts = readUnitCounts(firstResults);
             attempt.readFreshVersion(newVersion -> runCommand(new RemovalCommand.Plan(newVersion), (_, results) -> {
-                int[] unitCounts = readUnitCounts(results);
-                labelCounts = new int[unitCounts.length];
-                Arrays.setAll(labelCounts, shardId -> addSpareLabels(plannedCounts[shardId], unitCounts[shardId]));
+                updateLabelCounts(readUnitCounts(results));
                 checkCapacity(results, () -> next.accept(labelCounts));
             }));
         });
@@ -83,6 +91,14 @@ public final class FullPlanner implements RemovalPlanner {
                 version, reservation.stageId(), reservation.firstSequences(), labelCounts, rankedLabels);
         runCommand(command, (edgeCounts, results) -> {
             List<ShardSwitch> shares = results.stream().map(ShardSwitch::decode).toList();
+            if (results.stream().allMatch(ByteReader::hasRemaining)) {
+                int[] unitCounts = readUnitCounts(results);
+                if (IntStream.range(0, unitCounts.length).anyMatch(shardId -> unitCounts[shardId] > labelCounts[shardId])) {
+                    updateLabelCounts(unitCounts);
+                    onLabelsUsedUp.accept(labelCounts);
+                    return;
+                }
+            }
             next.accept(new Round(
                     shares.stream().mapToInt(ShardSwitch::chunkCount).toArray(),
                     ShardSwitch.combineChanges(shares),
@@ -102,6 +118,11 @@ public final class FullPlanner implements RemovalPlanner {
 
     private static int[] readUnitCounts(List<ByteReader> results) {
         return results.stream().mapToInt(ByteReader::readVarint32).toArray();
+    }
+
+    private void updateLabelCounts(int[] unitCounts) {
+        labelCounts = new int[unitCounts.length];
+        Arrays.setAll(labelCounts, shardId -> addSpareLabels(plannedCounts[shardId], unitCounts[shardId]));
     }
 
     private int addSpareLabels(int plannedCount, int unitCount) {

@@ -15,7 +15,8 @@ sealed interface RemovalCommand {
     /** Makes the state exact for version, from all edges the first time and then from the changes. The result has the number of units, and the count and bytes of the keys that change. */
     record Plan(long version) implements RemovalCommand {}
 
-    /** Like {@link Plan}, and writes the state to the stage. The result has a {@link ShardSwitch}. */
+    /** Like {@link Plan}, and writes the state to the stage. The result has a {@link ShardSwitch}, and from cluster version 7 on the number of units.
+     * If that exceeds its label count on any shard, the stage is incomplete, and the next command must name another. */
     @SuppressWarnings("ArrayRecordComponent") // No command is compared or modified.
     record Stage(long version, long stageId, int[] firstSequences, int[] labelCounts, List<Long> rankedLabels)
             implements RemovalCommand {}

@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class RemovalProgram implements JobProgram {
     private static final long UNPLANNED = -1;
 
-    /** The share of the first command's time at which the labeling ends. */
-    private static final double LABELING_END = 0.7;
+    // The shares of the first command's time at which the labeling and the scan for matching edges end.
+    private static final double LABELING_END = 0.65;
+    private static final double MATCHING_END = 0.75;
 
     private final Worker worker;
     private final Partitioner partitioner;
@@ -43,6 +44,7 @@ public final class RemovalProgram implements JobProgram {
     private final GraphLabeler labeler;
     private final SplitState state;
     private @Nullable SplitWriter writer;
+    private long stageId;
     private long version = UNPLANNED;
 
     /** Owned by the event loop. One is always open, which postpones the full merges that would spread new edges over all blocks. */
@@ -141,6 +143,7 @@ public final class RemovalProgram implements JobProgram {
                 () -> openCursor(edges, 0, /* skipsMatches= */ true),
                 share -> worker.setProgress(share * LABELING_END),
                 () -> {
+                    worker.setProgress(LABELING_END);
                     state.markKeysConnected();
                     removals.listNodes().stream()
                             .filter(key -> partitioner.getShard(key) == worker.getShardId())
@@ -152,7 +155,10 @@ public final class RemovalProgram implements JobProgram {
                                     state,
                                     openCursor(edges, 0, /* skipsMatches= */ false),
                                     null),
-                            () -> new SplitPlan(worker, replica, labeler, state).planSplit(version, next));
+                            () -> {
+                                worker.setProgress(MATCHING_END);
+                                new SplitPlan(worker, replica, labeler, state).planSplit(version, share -> worker.setProgress(MATCHING_END + share * (1 - MATCHING_END)), next);
+                            });
                 });
     }
 
@@ -169,16 +175,23 @@ public final class RemovalProgram implements JobProgram {
     }
 
     private void stageChanges(RemovalCommand.Stage stage) {
-        if (writer == null) {
+        if (writer == null || stage.stageId() != stageId) {
+            stageId = stage.stageId();
             writer = new SplitWriter(
                     worker,
                     state,
                     new ChunkAppender(worker, stageCalls, stage.stageId()),
                     stage.firstSequences(),
-                    stage.labelCounts());
+                    stage.labelCounts(),
+                    hasVersion7Rounds);
         }
         SplitWriter current = writer;
-        current.writeChanges(() -> finishCommand(current.createSwitch(stage.rankedLabels())::encode));
+        current.writeChanges(() -> finishCommand(result -> {
+            current.createSwitch(stage.rankedLabels()).encode(result);
+            if (hasVersion7Rounds) {
+                result.writeVarint(state.getUnitCount());
+            }
+        }));
     }
 
     private void finishCommand(Consumer<ByteWriter> writeResult) {

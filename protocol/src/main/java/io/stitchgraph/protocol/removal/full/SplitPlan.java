@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.removal.full;
 
+import java.util.function.DoubleConsumer;
+
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -23,6 +25,9 @@ import java.util.function.IntToLongFunction;
  * worker's thread.
  */
 final class SplitPlan {
+
+    /** The share of the time at which all keys have been looked up. */
+    private static final double LOOKUP_END = 0.6;
 
     private final Worker worker;
     private final ReplicaReader replica;
@@ -61,14 +66,17 @@ final class SplitPlan {
         detachedRoots = new LongArray(worker.getMemory());
     }
 
-    /** Runs on all workers together. */
-    void planSplit(long version, Runnable next) {
+    /** Runs on all workers together. onProgress receives a fraction from 0 to 1. */
+    void planSplit(long version, DoubleConsumer onProgress, Runnable next) {
         replica.findNodes(
                 state.keys,
                 keyCount,
                 keyIndex -> keyIndex,
                 version,
-                this::addNode,
+                (keyIndex, label, isBanned) -> {
+                    addNode(keyIndex, label, isBanned);
+                    onProgress.accept(LOOKUP_END * keyIndex / keyCount);
+                },
                 () -> VertexSums.countItems(
                         worker,
                         keyCount,

@@ -27,12 +27,15 @@ final class SplitWriter {
     private final ChunkAppender appender;
     private final int[] firstSequences;
     private final int[] labelCounts;
+    private final boolean canReplaceStage;
     private final byte[] key = new byte[Keys.MAX_LENGTH];
     private int writtenKeyCount;
     private int writtenRowCount;
     private int writtenLinkCount;
 
-    SplitWriter(Worker worker, SplitState state, ChunkAppender appender, int[] firstSequences, int[] labelCounts) {
+    /** @param canReplaceStage whether the coordinator discards a stage with too few labels, so that this may omit their records */
+    SplitWriter(Worker worker, SplitState state, ChunkAppender appender, int[] firstSequences, int[] labelCounts, boolean canReplaceStage) {
+        this.canReplaceStage = canReplaceStage;
         this.worker = worker;
         this.state = state;
         this.appender = appender;
@@ -76,7 +79,7 @@ final class SplitWriter {
         var changedLabels = new LongArrayList();
         List<StitcherSwitch.Component> components = new ArrayList<>();
         listedRows
-                .filter(row -> row != GroupTable.ABSENT && !state.isRetired(row))
+                .filter(row -> row != GroupTable.ABSENT && !state.isRetired(row) && hasLabel(rows.getVertex(row)))
                 .forEach(row -> {
                     long vertex = rows.getVertex(row);
                     GroupTotals totals = rows.getTotals(row);
@@ -106,7 +109,7 @@ final class SplitWriter {
         long assignment = state.getAssignment(keyIndex);
         if (assignment == SplitState.REMOVED) {
             appender.getWriter().removeNode(key, 0, length);
-        } else {
+        } else if (hasLabel(assignment)) {
             appender.getWriter().moveNode(toLabel(assignment), key, 0, length);
         }
     }
@@ -114,7 +117,7 @@ final class SplitWriter {
     private void writeRow(int index, boolean isUnit) {
         int row = (int) state.changedRows.get(index);
         long vertex = state.rows.getVertex(row);
-        if (state.isRetired(row) || SplitState.isUnit(vertex) != isUnit) {
+        if (state.isRetired(row) || SplitState.isUnit(vertex) != isUnit || !hasLabel(vertex)) {
             return;
         }
         GroupTotals totals = state.rows.getTotals(row);
@@ -126,20 +129,29 @@ final class SplitWriter {
     }
 
     private void writeLink(int index) {
-        appender.getWriter().addLink(toLabel(state.linkedVertices.getKey(index)), toLabel(state.getLinkTarget(index)));
+        long vertex = state.linkedVertices.getKey(index);
+        if (hasLabel(vertex) && hasLabel(state.getLinkTarget(index))) {
+            appender.getWriter().addLink(toLabel(vertex), toLabel(state.getLinkTarget(index)));
+        }
     }
 
-    private long toLabel(long vertex) {
-        if (!SplitState.isUnit(vertex)) {
-            return vertex;
-        }
+    /** Returns false for a unit beyond the reserved labels. */
+    private boolean hasLabel(long vertex) {
         int homeShard = Vertices.getOwner(vertex);
-        if (Vertices.getIndex(vertex) >= labelCounts[homeShard]) {
+        boolean hasLabel = !SplitState.isUnit(vertex) || Vertices.getIndex(vertex) < labelCounts[homeShard];
+        if (!hasLabel && !canReplaceStage) {
             throw new JobException(
                     JobFailure.Cause.UNAVAILABLE,
                     "new writes have used up the labelCount=%d reserved labels of shardId=%d"
                             .formatted(labelCounts[homeShard], homeShard));
         }
-        return Labels.createLabel(homeShard, firstSequences[homeShard] + Vertices.getIndex(vertex));
+        return hasLabel;
+    }
+
+    private long toLabel(long vertex) {
+        int homeShard = Vertices.getOwner(vertex);
+        return SplitState.isUnit(vertex)
+                ? Labels.createLabel(homeShard, firstSequences[homeShard] + Vertices.getIndex(vertex))
+                : vertex;
     }
 }

@@ -39,7 +39,6 @@ final class RetentionCoordinator {
     private final CoalescingTask pollTask;
     private final Map<Integer, Status> statusesByServer = new HashMap<>();
     private RetentionMessage.@Nullable Poll poll;
-    private long startNanos;
 
     RetentionCoordinator(ServerContext context, RootState state, StageCoordinator stages, OperationLeader operations) {
         this.context = context;
@@ -87,9 +86,6 @@ final class RetentionCoordinator {
             poll = null;
             return;
         }
-        if (poll == null) {
-            startNanos = context.getNanoTime();
-        }
         RetentionMessage.Phase phase = poll != null && poll.startVersion() == retention.startVersion()
                 ? poll.phase()
                 : RetentionMessage.Phase.PREPARE;
@@ -107,7 +103,7 @@ final class RetentionCoordinator {
             var progress = new OperationProgress(
                     wait,
                     (double) phase.ordinal() / RetentionMessage.Phase.values().length,
-                    (context.getNanoTime() - startNanos) / MILLISECOND);
+                    /* elapsedMillis= */ 0);
             started.forEach(record -> operations.setProgress(record, progress));
         }
         for (int serverId : listServerIds()) {

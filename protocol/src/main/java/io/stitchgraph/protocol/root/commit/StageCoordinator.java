@@ -110,6 +110,7 @@ final class StageCoordinator {
         if (callers.containsValue(caller)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
         } else if ((call instanceof StageRequest.Reserve reserve && reserve.labelCounts().length != shardCount)
+                || (call instanceof StageRequest.ReplaceStage replace && replace.reserve().labelCounts().length != shardCount)
                 || (call instanceof StageRequest.SetFence fence
                         && fence.keyHashes().size() != shardCount)
                 || (call instanceof StageRequest.AnySwitch request
@@ -125,6 +126,8 @@ final class StageCoordinator {
                 startPause(pause);
             } else if (call instanceof StageRequest.AnySwitch request) {
                 endPauseOf(request.labels().stageId());
+            } else if (call instanceof StageRequest.ReplaceStage replace) {
+                endPauseOf(replace.stageId());
             }
         }
     }
@@ -160,6 +163,8 @@ final class StageCoordinator {
         }
         switch (command) {
             case StageRequest.Reserve reserve -> answerReserve(caller, reserve);
+            case StageRequest.ReplaceStage replace
+            when replace.stageId() != stage.stageId() -> answerReserve(caller, replace.reserve());
             case StageRequest.AnySwitch request
             when request.labels().stageId() == stage.stageId() && (isAlive || !stage.isOpen()) ->
                 caller.sendResult(isAlive ? StageRequest.Switch.MOVED : stage.switchVersion(), Bytes.EMPTY);

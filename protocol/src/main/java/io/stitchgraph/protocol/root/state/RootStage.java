@@ -87,6 +87,9 @@ public record RootStage(
                                 shardId -> new StageDelta.Reserve(sequences[shardId], reserve.labelCounts()[shardId]),
                                 List.of()));
             }
+            case StageRequest.ReplaceStage request
+            when request.stageId() == stageId && isAlive(operations) ->
+                NONE.applyCommand(request.reserve(), version, operations, stitcher);
             case StageRequest.SetFence request
             when request.stageId() == stageId && request.number() > fence.number() && isAlive(operations) ->
                 new Change(

@@ -186,8 +186,9 @@ public final class ShardRetention {
         long missingBytes = Math.max(
                 log.getEdgeStore().estimateMissingPurgeBytes(),
                 log.getBanDecisions().estimateMissingPurgeBytes());
+        int percent = log.getEdgeStore().estimatePurgePercent();
         return missingBytes <= 0
-                ? "rewriting its edges and bans"
+                ? "rewriting its edges and bans" + (percent == 0 ? "" : " (" + percent + "%)")
                 : "out of disk space for rewriting its edges and bans, which needs up to %d MiB more,"
                         .formatted(Math.ceilDiv(missingBytes, 1 << 20));
     }
