@@ -1,5 +1,7 @@
 package io.stitchgraph.simulation;
 
+import io.stitchgraph.core.label.LabelStage;
+
 import static io.stitchgraph.simulation.Keys.encodeKey;
 
 import io.stitchgraph.core.Edge;
@@ -101,7 +103,7 @@ final class ScriptedLoad {
         int[] labelCounts = new int[chunkCounts.length];
         labelCounts[0] = 5;
         return callStages(
-                (calls, callback) -> calls.reserveLabels(operation, attempt, labelCounts, () -> false, callback));
+                (calls, callback) -> calls.reserveLabels(operation, attempt, LabelStage.NO_STAGE, labelCounts, () -> false, callback));
     }
 
     void stageNodes() {

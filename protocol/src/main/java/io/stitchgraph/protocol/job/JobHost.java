@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.job;
 
+import io.stitchgraph.protocol.cluster.Pacer;
+
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.platform.Platform;

@@ -37,10 +37,6 @@ public final class Worker {
     private static final int INDEXES_PER_TASK = 16 << 10;
     private static final int MAX_BUFFER_BYTES = 4 << 20;
 
-    /** While the cluster serves checks, the slices of all workers take 1 part in this many of the event loop. */
-    private static final int LOOP_SHARE_DIVISOR = 5;
-
-    /** A slice that was descheduled must not stall the job. */
     private static final long MAX_SLICE_INTERVAL_NANOS = 4_000_000;
 
     private record ReceivedBlock(JobMessage.BlockId id, Bytes records) {}
@@ -224,17 +220,13 @@ public final class Worker {
      * microseconds. It may use the program's state unless another chain of continuations does so meanwhile.
      */
     public void runSlicesOnLoop(BooleanSupplier slice, Runnable next) {
-        loop.execute(() -> host.getLoopPacer().submitTask(() -> {
-            long startNanos = loop.getNanoTime();
-            runTask(() -> {
-                if (slice.getAsBoolean()) {
-                    runSlicesOnLoop(slice, next);
-                } else {
-                    submitTask(next);
-                }
-            });
-            return Math.min(LOOP_SHARE_DIVISOR * (loop.getNanoTime() - startNanos), MAX_SLICE_INTERVAL_NANOS);
-        }));
+        loop.execute(() -> host.getLoopPacer().submitLoopStep(MAX_SLICE_INTERVAL_NANOS, () -> runTask(() -> {
+            if (slice.getAsBoolean()) {
+                runSlicesOnLoop(slice, next);
+            } else {
+                submitTask(next);
+            }
+        })));
     }
 
     /** Fails the job, and names this server. Thread-safe. */

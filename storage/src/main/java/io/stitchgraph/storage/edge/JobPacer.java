@@ -17,7 +17,7 @@ final class JobPacer {
     static final int MIN_STEPS_PER_SECOND = 16;
 
     /** An operation waits for a purge, whose length follows the size of the store and not the additions. */
-    static final int MIN_PURGE_STEPS_PER_SECOND = 80;
+    static final int MIN_PURGE_STEPS_PER_SECOND = 96;
 
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);

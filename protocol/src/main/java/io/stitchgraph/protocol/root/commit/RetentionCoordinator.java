@@ -1,5 +1,17 @@
 package io.stitchgraph.protocol.root.commit;
 
+import io.stitchgraph.protocol.placement.Placement;
+
+import java.util.stream.Stream;
+
+import java.util.function.IntConsumer;
+
+import java.util.HashSet;
+
+import java.util.Set;
+
+import java.util.TreeMap;
+
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.api.ServerAddress;
@@ -30,6 +42,9 @@ final class RetentionCoordinator {
     /** An older answer says nothing about a server, which may have been restarted on another disk. */
     private static final long ANSWER_TIMEOUT_NANOS = 2000 * MILLISECOND;
 
+    /** A server that is down or stuck keeps its peers from their purges of files for this long. */
+    private static final long MAX_TURN_NANOS = 10_000 * MILLISECOND;
+
     private record Status(String waitReason, long heardNanos) {}
 
     private final ServerContext context;
@@ -38,6 +53,10 @@ final class RetentionCoordinator {
     private final OperationLeader operations;
     private final CoalescingTask pollTask;
     private final Map<Integer, Status> statusesByServer = new HashMap<>();
+
+    /** The servers that get the current poll, each with the time from which it does. */
+    private final Map<Integer, Long> turnNanosByServer = new TreeMap<>();
+
     private RetentionMessage.@Nullable Poll poll;
 
     RetentionCoordinator(ServerContext context, RootState state, StageCoordinator stages, OperationLeader operations) {
@@ -106,7 +125,7 @@ final class RetentionCoordinator {
                     /* elapsedMillis= */ 0);
             started.forEach(record -> operations.setProgress(record, progress));
         }
-        for (int serverId : listServerIds()) {
+        for (int serverId : turnNanosByServer.keySet()) {
             context.send(serverId, current);
         }
         pollTask.runWithin(POLL_NANOS);
@@ -121,15 +140,38 @@ final class RetentionCoordinator {
                 state.getPlacement().epoch());
         if (!next.equals(poll)) {
             statusesByServer.clear();
+            turnNanosByServer.clear();
             poll = next;
         }
+        assignTurns(phase == RetentionMessage.Phase.PURGE && context.view().hasChecks());
         return next;
     }
 
-    /** Returns null if every server has completed the phase. A silent server is named first. */
+    /** A purge of files delays the syncs of a server's log. With isExclusive, each group has only one such replica at a time. */
+    private void assignTurns(boolean isExclusive) {
+        long nowNanos = context.getNanoTime();
+        Placement placement = state.getPlacement();
+        Set<Integer> waitingIds = new HashSet<>();
+        IntConsumer holdPeers = !isExclusive ? _ -> {} : serverId -> Stream.concat(placement.shards().stream(), Stream.of(placement.root()))
+                .filter(group -> group.hosts().contains(serverId))
+                .forEach(group -> waitingIds.addAll(group.hosts()));
+        turnNanosByServer.forEach((serverId, turnNanos) -> {
+            Status status = statusesByServer.get(serverId);
+            if (nowNanos - turnNanos < MAX_TURN_NANOS && (status == null || !status.waitReason().isEmpty())) {
+                holdPeers.accept(serverId);
+            }
+        });
+        for (int serverId : listServerIds()) {
+            if (!waitingIds.contains(serverId) && turnNanosByServer.putIfAbsent(serverId, nowNanos) == null) {
+                holdPeers.accept(serverId);
+            }
+        }
+    }
+
+    /** Returns null if every server has completed the phase, because a server lacks its turn only while another has not. A silent server is named first. */
     private @Nullable String describeWait() {
         String wait = null;
-        for (int serverId : listServerIds()) {
+        for (int serverId : turnNanosByServer.keySet()) {
             Status status = statusesByServer.get(serverId);
             if (status == null
                     || context.getNanoTime() - status.heardNanos()

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.shard.label;
 
+import io.stitchgraph.protocol.cluster.Pacer;
+
 import io.stitchgraph.protocol.cluster.ServerContext;
 import java.util.function.LongSupplier;
 
@@ -12,6 +14,7 @@ public record LabelResources(
         LongSupplier maxRebuildBytes,
         SnapshotLimiter snapshotLimiter,
         ActivationLimiter activationLimiter,
+        Pacer chunkPacer,
         DeltaBudget deltaBudget,
         FetchLimiter fetchLimiter) {
     public LabelResources(ServerContext context, LongSupplier maxRebuildBytes) {
@@ -19,6 +22,7 @@ public record LabelResources(
                 maxRebuildBytes,
                 new SnapshotLimiter(context.platform().loop()),
                 new ActivationLimiter(),
+                new Pacer(context.platform().loop(), context.view()::hasChecks),
                 new DeltaBudget(context.platform().memory()),
                 new FetchLimiter(context.platform().loop(), context.messenger(), context.view()));
     }

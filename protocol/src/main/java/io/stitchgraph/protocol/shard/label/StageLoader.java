@@ -1,5 +1,9 @@
 package io.stitchgraph.protocol.shard.label;
 
+import java.util.concurrent.TimeUnit;
+
+import io.stitchgraph.protocol.cluster.Pacer;
+
 import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.Directory;
@@ -11,7 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the open stage's chunks from a replica's log into its label index, one in each loop iteration, and prepares
+ * Moves the open stage's chunks from a replica's log into its label index, one in each loop iteration or slower beside checks, and prepares
  * the stage's activation. The two inputs advance independently: a replica whose log lacks a chunk stays before the
  * activation's version until it arrives. Owned by the event loop.
  */
@@ -25,15 +29,20 @@ final class StageLoader {
         void handleActivationPrepared();
     }
 
+    private static final long MAX_STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final LabelStore labels;
     private final ChunkStore chunks;
     private final Consumer<Consumer<Directory>> historyWriter;
     private final Listener listener;
     private final CoalescingTask task;
     private final ActivationLimiter limiter;
+    private final Pacer pacer;
     private final BooleanSupplier isLeader;
     private StageDelta.@Nullable Activate activate;
     private long activationVersion;
+    private boolean isStepQueued;
+    private boolean isClosed;
     /** True between the first step of an activation and its last. */
     private boolean isApplyingActivation;
 
@@ -47,15 +56,17 @@ final class StageLoader {
             Consumer<Consumer<Directory>> historyWriter,
             Listener listener) {
         limiter = resources.activationLimiter();
+        pacer = resources.chunkPacer();
         isLeader = () -> context.view().getLeader(shardId) == context.serverId();
         this.labels = labels;
         this.chunks = chunks;
         this.historyWriter = historyWriter;
         this.listener = listener;
-        task = new CoalescingTask(context, this::runStep);
+        task = new CoalescingTask(context, this::requestStep);
     }
 
     void close() {
+        isClosed = true;
         task.close();
         limiter.removeTask(task);
     }
@@ -93,6 +104,21 @@ final class StageLoader {
             advanceStage();
         }
         return activate == null;
+    }
+
+    /** Reads wait for an activation, and nothing waits for the chunks before it but their operation. */
+    private void requestStep() {
+        if (isActivating()) {
+            runStep();
+        } else if (!isStepQueued) {
+            isStepQueued = true;
+            pacer.submitLoopStep(MAX_STEP_INTERVAL_NANOS, () -> {
+                isStepQueued = false;
+                if (!isClosed) {
+                    runStep();
+                }
+            });
+        }
     }
 
     private void runStep() {

@@ -1,4 +1,4 @@
-package io.stitchgraph.protocol.job;
+package io.stitchgraph.protocol.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
