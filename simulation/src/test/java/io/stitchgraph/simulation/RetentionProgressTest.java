@@ -2,11 +2,17 @@ package io.stitchgraph.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.message.RetentionMessage;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +25,50 @@ class RetentionProgressTest {
 
         assertThat(quietDuration).isGreaterThan(Duration.ofSeconds(4));
         assertThat(runRetention(quietDuration.dividedBy(4))).isLessThan(quietDuration.multipliedBy(3));
+    }
+
+    @Test
+    void purgesTheFilesOfOneReplicaAtATimeBesideChecks() {
+        var script = ScriptedCluster.createWithKnobs(1, 3, 1, Map.of());
+        Set<Integer> polledIds = new HashSet<>();
+        Set<Integer> finishedIds = new HashSet<>();
+        List<Integer> purgingCounts = new ArrayList<>();
+        script.cluster.getNetwork().setFilter((senderId, receiverId, frame) -> {
+            var _ = ScriptedRemovals.containsMessage(frame, message -> {
+                if (message instanceof RetentionMessage.Poll poll && poll.phase() == RetentionMessage.Phase.PURGE) {
+                    polledIds.add(receiverId);
+                    purgingCounts.add(polledIds.size() - finishedIds.size());
+                } else if (message instanceof RetentionMessage.Answer(RetentionMessage.Poll poll, String waitReason)
+                        && poll.phase() == RetentionMessage.Phase.PURGE
+                        && waitReason.isEmpty()) {
+                    finishedIds.add(senderId);
+                }
+                return false;
+            });
+            return true;
+        });
+        IntConsumer writePayment = index -> {
+            script.client.retryCall(() -> script.client.writeEdges(
+                    0,
+                    List.of(new TextEdge("account:" + index, "card:" + index, "link")),
+                    List.of("account:" + index),
+                    RecordingClient.DEFAULT_TIMEOUT_MILLIS));
+            script.runFor(Duration.ofMillis(10));
+        };
+        IntStream.range(0, 200).forEach(writePayment);
+
+        var retainer = new Retainer(
+                script.cluster,
+                script.client,
+                new SplittableRandom(1),
+                "retention",
+                script.client.getObservedVersion(),
+                () -> true);
+        IntStream.range(200, 2_000).takeWhile(_ -> !retainer.isDone()).forEach(writePayment);
+
+        assertThat(retainer.isDone()).isTrue();
+        assertThat(polledIds).hasSizeGreaterThan(1);
+        assertThat(Collections.max(purgingCounts)).isOne();
     }
 
     /** Returns how long it took, or a minute. */

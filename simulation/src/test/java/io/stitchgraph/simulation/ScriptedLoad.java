@@ -1,7 +1,5 @@
 package io.stitchgraph.simulation;
 
-import io.stitchgraph.core.label.LabelStage;
-
 import static io.stitchgraph.simulation.Keys.encodeKey;
 
 import io.stitchgraph.core.Edge;
@@ -10,6 +8,7 @@ import io.stitchgraph.core.MutableShardSet;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.delta.ChunkWriter;
+import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -102,8 +101,8 @@ final class ScriptedLoad {
     Call<StageCalls.Reservation> reserveLabels(int attempt) {
         int[] labelCounts = new int[chunkCounts.length];
         labelCounts[0] = 5;
-        return callStages(
-                (calls, callback) -> calls.reserveLabels(operation, attempt, LabelStage.NO_STAGE, labelCounts, () -> false, callback));
+        return callStages((calls, callback) ->
+                calls.reserveLabels(operation, attempt, LabelStage.NO_STAGE, labelCounts, () -> false, callback));
     }
 
     void stageNodes() {

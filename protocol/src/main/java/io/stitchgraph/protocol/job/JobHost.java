@@ -1,10 +1,9 @@
 package io.stitchgraph.protocol.job;
 
-import io.stitchgraph.protocol.cluster.Pacer;
-
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.cluster.Pacer;
 import io.stitchgraph.protocol.job.model.Assignment;
 import io.stitchgraph.protocol.job.model.JobFailure;
 import io.stitchgraph.protocol.job.model.JobKind;

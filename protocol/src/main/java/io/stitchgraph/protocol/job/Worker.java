@@ -220,13 +220,16 @@ public final class Worker {
      * microseconds. It may use the program's state unless another chain of continuations does so meanwhile.
      */
     public void runSlicesOnLoop(BooleanSupplier slice, Runnable next) {
-        loop.execute(() -> host.getLoopPacer().submitLoopStep(MAX_SLICE_INTERVAL_NANOS, () -> runTask(() -> {
-            if (slice.getAsBoolean()) {
-                runSlicesOnLoop(slice, next);
-            } else {
-                submitTask(next);
-            }
-        })));
+        loop.execute(() -> host.getLoopPacer()
+                .submitLoopStep(
+                        MAX_SLICE_INTERVAL_NANOS,
+                        () -> runTask(() -> {
+                            if (slice.getAsBoolean()) {
+                                runSlicesOnLoop(slice, next);
+                            } else {
+                                submitTask(next);
+                            }
+                        })));
     }
 
     /** Fails the job, and names this server. Thread-safe. */

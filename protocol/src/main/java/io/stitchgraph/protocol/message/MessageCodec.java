@@ -114,6 +114,7 @@ public final class MessageCodec {
             new Type<>(105, StageRequest.DropChunks.class, StageRequest.DropChunks::decode),
             new Type<>(106, StageRequest.CheckChunks.class, StageRequest.CheckChunks::decode),
             new Type<>(107, StageRequest.Reserve.class, StageRequest.Reserve::decode),
+            new Type<>(235, StageRequest.ReplaceStage.class, StageRequest.ReplaceStage::decode),
             new Type<>(108, StageRequest.Pause.class, StageRequest.Pause::decode),
             new Type<>(109, StageRequest.Resume.class, StageRequest.Resume::decode),
             new Type<>(97, StageRequest.Switch.class, StageRequest.Switch::decode),

@@ -23,6 +23,8 @@ public record OperationProgress(String phase, double fraction, long elapsedMilli
 
     /** Returns the time left at the rate so far, or -1 if it is too early to tell. */
     public long estimateRemainingMillis() {
-        return fraction < MIN_FRACTION_FOR_ESTIMATE || elapsedMillis == 0 ? -1 : (long) (elapsedMillis * (1 - fraction) / fraction);
+        return fraction < MIN_FRACTION_FOR_ESTIMATE || elapsedMillis == 0
+                ? -1
+                : (long) (elapsedMillis * (1 - fraction) / fraction);
     }
 }

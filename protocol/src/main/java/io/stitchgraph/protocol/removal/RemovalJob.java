@@ -231,7 +231,8 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
         Consumer<int[]> onLabelsUsedUp = labelCounts -> attempt.replaceStage(
                 labelCounts, reserved -> stageRemoval(reserved, version, /* planNanos= */ 0, removals));
         startPlanner(
-                new FullPlanner(context, jobs, attempt, record.attempt().number(), removals, suspectIds, onLabelsUsedUp),
+                new FullPlanner(
+                        context, jobs, attempt, record.attempt().number(), removals, suspectIds, onLabelsUsedUp),
                 version,
                 removals);
     }

@@ -265,6 +265,7 @@ class MessageCodecTest {
             new StageRequest.DropChunks(1),
             new StageRequest.CheckChunks(1, 2),
             new StageRequest.Reserve(1, 2, 4, new int[] {3}),
+            new StageRequest.ReplaceStage(5, new StageRequest.Reserve(1, 2, 4, new int[] {3})),
             new StageRequest.Pause(1, 2),
             new StageRequest.Resume(1),
             new StageRequest.SetFence(1, 2, List.of(List.of(), List.of(-3L, 4L))),

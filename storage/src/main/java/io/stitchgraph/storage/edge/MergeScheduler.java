@@ -195,7 +195,9 @@ final class MergeScheduler {
                 context.loop,
                 context.limits.stepBytes(),
                 purge == null ? JobPacer.MIN_STEPS_PER_SECOND : JobPacer.MIN_PURGE_STEPS_PER_SECOND,
-                tier == FULL_MERGE && purge == null ? () -> FULL_MERGE_PACE * context.mergeBudget.getAddedBytes() : owner::getAddedBytes,
+                tier == FULL_MERGE && purge == null
+                        ? () -> FULL_MERGE_PACE * context.mergeBudget.getAddedBytes()
+                        : owner::getAddedBytes,
                 () -> (isAlwaysPaced
                                 || context.mergeBudget.hasAdditionAfter(
                                         context.loop.getNanoTime() - RunSet.PACING_NANOS))

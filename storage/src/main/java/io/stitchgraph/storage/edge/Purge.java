@@ -53,7 +53,9 @@ final class Purge {
 
     /** Returns runs without those that this purge has written before a restore. */
     List<FileRun> selectInputs(List<FileRun> runs) {
-        return runs.stream().filter(run -> !run.files.stream().allMatch(this::hasWritten)).toList();
+        return runs.stream()
+                .filter(run -> !run.files.stream().allMatch(this::hasWritten))
+                .toList();
     }
 
     /** Returns false if no progress is recorded. */

@@ -217,7 +217,12 @@ final class StoreContent {
         Purge current = purge;
         return current == null || runBytes == 0
                 ? 0
-                : (int) (100 * listFiles().stream().filter(current::hasWritten).mapToLong(RunFile::getFileBytes).sum() / runBytes);
+                : (int) (100
+                        * listFiles().stream()
+                                .filter(current::hasWritten)
+                                .mapToLong(RunFile::getFileBytes)
+                                .sum()
+                        / runBytes);
     }
 
     /** Returns whether a purge is running, and the disk has no space for its next file. */

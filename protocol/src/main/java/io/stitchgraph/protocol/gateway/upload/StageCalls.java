@@ -1,10 +1,9 @@
 package io.stitchgraph.protocol.gateway.upload;
 
-import io.stitchgraph.core.label.LabelStage;
-
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
@@ -110,7 +109,9 @@ public final class StageCalls {
         var reserve = new StageRequest.Reserve(load.id(), attempt, load.recoveryRevision(), labelCounts);
         callLeader(
                 Placement.ROOT,
-                replacedStageId == LabelStage.NO_STAGE ? reserve : new StageRequest.ReplaceStage(replacedStageId, reserve),
+                replacedStageId == LabelStage.NO_STAGE
+                        ? reserve
+                        : new StageRequest.ReplaceStage(replacedStageId, reserve),
                 isCancelled,
                 callback,
                 response -> callback.handleSuccess(new Reservation(

@@ -1,7 +1,5 @@
 package io.stitchgraph.protocol.removal.full;
 
-import java.util.stream.IntStream;
-
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Plans a removal by labeling the whole graph without its edges, with a {@link RemovalProgram} on each shard. Owned by the event loop. */
 public final class FullPlanner implements RemovalPlanner {
@@ -93,7 +92,8 @@ public final class FullPlanner implements RemovalPlanner {
             List<ShardSwitch> shares = results.stream().map(ShardSwitch::decode).toList();
             if (results.stream().allMatch(ByteReader::hasRemaining)) {
                 int[] unitCounts = readUnitCounts(results);
-                if (IntStream.range(0, unitCounts.length).anyMatch(shardId -> unitCounts[shardId] > labelCounts[shardId])) {
+                if (IntStream.range(0, unitCounts.length)
+                        .anyMatch(shardId -> unitCounts[shardId] > labelCounts[shardId])) {
                     updateLabelCounts(unitCounts);
                     onLabelsUsedUp.accept(labelCounts);
                     return;

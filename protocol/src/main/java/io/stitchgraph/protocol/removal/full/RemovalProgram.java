@@ -157,7 +157,11 @@ public final class RemovalProgram implements JobProgram {
                                     null),
                             () -> {
                                 worker.setProgress(MATCHING_END);
-                                new SplitPlan(worker, replica, labeler, state).planSplit(version, share -> worker.setProgress(MATCHING_END + share * (1 - MATCHING_END)), next);
+                                new SplitPlan(worker, replica, labeler, state)
+                                        .planSplit(
+                                                version,
+                                                share -> worker.setProgress(MATCHING_END + share * (1 - MATCHING_END)),
+                                                next);
                             });
                 });
     }

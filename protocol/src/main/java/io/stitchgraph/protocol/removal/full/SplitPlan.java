@@ -1,7 +1,5 @@
 package io.stitchgraph.protocol.removal.full;
 
-import java.util.function.DoubleConsumer;
-
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -16,6 +14,7 @@ import io.stitchgraph.protocol.restitch.VertexSums;
 import io.stitchgraph.protocol.restitch.Vertices;
 import io.stitchgraph.protocol.staging.GroupTable;
 import io.stitchgraph.protocol.staging.GroupTotals;
+import java.util.function.DoubleConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 

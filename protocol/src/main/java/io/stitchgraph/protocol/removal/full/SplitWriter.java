@@ -34,7 +34,13 @@ final class SplitWriter {
     private int writtenLinkCount;
 
     /** @param canReplaceStage whether the coordinator discards a stage with too few labels, so that this may omit their records */
-    SplitWriter(Worker worker, SplitState state, ChunkAppender appender, int[] firstSequences, int[] labelCounts, boolean canReplaceStage) {
+    SplitWriter(
+            Worker worker,
+            SplitState state,
+            ChunkAppender appender,
+            int[] firstSequences,
+            int[] labelCounts,
+            boolean canReplaceStage) {
         this.canReplaceStage = canReplaceStage;
         this.worker = worker;
         this.state = state;

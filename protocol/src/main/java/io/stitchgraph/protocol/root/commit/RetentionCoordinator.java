@@ -1,17 +1,5 @@
 package io.stitchgraph.protocol.root.commit;
 
-import io.stitchgraph.protocol.placement.Placement;
-
-import java.util.stream.Stream;
-
-import java.util.function.IntConsumer;
-
-import java.util.HashSet;
-
-import java.util.Set;
-
-import java.util.TreeMap;
-
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.api.ServerAddress;
@@ -25,10 +13,16 @@ import io.stitchgraph.protocol.operation.OperationProgress;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.RetentionState;
+import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.state.RootState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,9 +114,7 @@ final class RetentionCoordinator {
             current = updatePoll(RetentionMessage.Phase.values()[phase.ordinal() + 1]);
         } else {
             var progress = new OperationProgress(
-                    wait,
-                    (double) phase.ordinal() / RetentionMessage.Phase.values().length,
-                    /* elapsedMillis= */ 0);
+                    wait, (double) phase.ordinal() / RetentionMessage.Phase.values().length, /* elapsedMillis= */ 0);
             started.forEach(record -> operations.setProgress(record, progress));
         }
         for (int serverId : turnNanosByServer.keySet()) {
@@ -152,12 +144,15 @@ final class RetentionCoordinator {
         long nowNanos = context.getNanoTime();
         Placement placement = state.getPlacement();
         Set<Integer> waitingIds = new HashSet<>();
-        IntConsumer holdPeers = !isExclusive ? _ -> {} : serverId -> Stream.concat(placement.shards().stream(), Stream.of(placement.root()))
-                .filter(group -> group.hosts().contains(serverId))
-                .forEach(group -> waitingIds.addAll(group.hosts()));
+        IntConsumer holdPeers = !isExclusive
+                ? _ -> {}
+                : serverId -> Stream.concat(placement.shards().stream(), Stream.of(placement.root()))
+                        .filter(group -> group.hosts().contains(serverId))
+                        .forEach(group -> waitingIds.addAll(group.hosts()));
         turnNanosByServer.forEach((serverId, turnNanos) -> {
             Status status = statusesByServer.get(serverId);
-            if (nowNanos - turnNanos < MAX_TURN_NANOS && (status == null || !status.waitReason().isEmpty())) {
+            if (nowNanos - turnNanos < MAX_TURN_NANOS
+                    && (status == null || !status.waitReason().isEmpty())) {
                 holdPeers.accept(serverId);
             }
         });

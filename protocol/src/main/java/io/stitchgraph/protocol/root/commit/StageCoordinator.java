@@ -110,7 +110,8 @@ final class StageCoordinator {
         if (callers.containsValue(caller)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
         } else if ((call instanceof StageRequest.Reserve reserve && reserve.labelCounts().length != shardCount)
-                || (call instanceof StageRequest.ReplaceStage replace && replace.reserve().labelCounts().length != shardCount)
+                || (call instanceof StageRequest.ReplaceStage replace
+                        && replace.reserve().labelCounts().length != shardCount)
                 || (call instanceof StageRequest.SetFence fence
                         && fence.keyHashes().size() != shardCount)
                 || (call instanceof StageRequest.AnySwitch request

@@ -1,7 +1,6 @@
 package io.stitchgraph.protocol.shard.label;
 
 import io.stitchgraph.protocol.cluster.Pacer;
-
 import io.stitchgraph.protocol.cluster.ServerContext;
 import java.util.function.LongSupplier;
 

@@ -1,15 +1,13 @@
 package io.stitchgraph.protocol.shard.label;
 
-import java.util.concurrent.TimeUnit;
-
-import io.stitchgraph.protocol.cluster.Pacer;
-
 import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.Pacer;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.shard.stage.ChunkStore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
