@@ -169,6 +169,7 @@ final class RemovalClient {
             }
             case NODES -> {
                 readKeys.addAll(generator.chooseRemovableKeys(random));
+                readKeys.addAll(generator.getBanPaths().takeRemovableKeys());
                 yield Map.of("nodes", List.copyOf(readKeys));
             }
             case BLOCK, UNBLOCK -> {

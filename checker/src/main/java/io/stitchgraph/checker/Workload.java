@@ -95,7 +95,7 @@ final class Workload implements AutoCloseable {
         startLoop(8000, random -> readListing(random, generator.createListing(random, true), true));
         startLoop(8000, random -> sendToAnyServer(random, generator.createExport(random, client.getShardCount())));
         for (int index = 0; index < intensity.clientsPerServer(); index++) {
-            startLoop(intensity.thinkMillis(), this::sendBanPathRequests);
+            startLoop(intensity.thinkMillis() / 3, this::sendBanPathRequests);
         }
         startLoop(2000, random -> operations.runLoad(random, random.nextInt(6) == 0));
         startLoop(10_000, operations::runAudit);

@@ -3,6 +3,7 @@ package io.stitchgraph.oracle;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ public final class BanPathGenerator {
     private static final List<String> EDGE_TYPES = List.of("link", "paid_with");
     private static final List<Integer> PATH_LENGTHS = List.of(1, 2, 3, 3, 4, 4, 4, 4, 5, 6);
     private static final int MAX_DEGREE = 40;
+    private static final List<Integer> EXCESS_COUNTS = List.of(0, 0, 1, 1, 2, MAX_DEGREE);
     private static final int MAX_VISITED = 10_000;
     private static final int ACTIVE_SCENARIO_COUNT = 6;
     private static final int RECENT_SCENARIO_COUNT = 12;
@@ -42,7 +44,7 @@ public final class BanPathGenerator {
     private final List<Scenario> reducedScenarios = new ArrayList<>();
     private int keyCount;
 
-    /** commonDegree is the maxDegree of most searches. Most scenarios join the component of giantKey, which should be heavy. */
+    /** commonDegree is the maxDegree of most searches, and at least 2. Most scenarios join the component of giantKey, which should be heavy. */
     public BanPathGenerator(int commonDegree, String giantKey) {
         this.giantKey = giantKey;
         this.commonDegree = commonDegree;
@@ -75,28 +77,30 @@ public final class BanPathGenerator {
 
     /** Returns edges for a load, which complete the paths of some scenarios. */
     public synchronized List<Edge> takeLoadEdges() {
-        List<Edge> edges = new ArrayList<>();
-        for (Scenario scenario : finishedScenarios) {
-            if (!scenario.loadEdges.isEmpty()) {
-                edges.addAll(scenario.loadEdges);
-                scenario.loadEdges.clear();
-                loadedScenarios.add(scenario);
-            }
-        }
-        return edges;
+        return takeItems(scenario -> scenario.loadEdges, loadedScenarios);
     }
 
     /** Returns edges for a removal, which brings some hubs down to their limit and cuts some paths. */
     public synchronized List<Edge> takeRemovableEdges() {
-        List<Edge> edges = new ArrayList<>();
+        return takeItems(scenario -> scenario.removableEdges, reducedScenarios);
+    }
+
+    /** Returns nodes for a removal, which brings some hubs down to their limit. */
+    public synchronized List<String> takeRemovableKeys() {
+        return takeItems(scenario -> scenario.removableKeys, reducedScenarios);
+    }
+
+    private <T> List<T> takeItems(Function<Scenario, List<T>> getItems, List<Scenario> changedScenarios) {
+        List<T> takenItems = new ArrayList<>();
         for (Scenario scenario : finishedScenarios) {
-            if (!scenario.removableEdges.isEmpty()) {
-                edges.addAll(scenario.removableEdges);
-                scenario.removableEdges.clear();
-                reducedScenarios.add(scenario);
+            List<T> items = getItems.apply(scenario);
+            if (!items.isEmpty()) {
+                takenItems.addAll(items);
+                items.clear();
+                changedScenarios.add(scenario);
             }
         }
-        return edges;
+        return takenItems;
     }
 
     private String createKey() {
@@ -121,6 +125,7 @@ public final class BanPathGenerator {
         final List<Step> pendingSteps = new ArrayList<>();
         final List<Edge> loadEdges = new ArrayList<>();
         final List<Edge> removableEdges = new ArrayList<>();
+        final List<String> removableKeys = new ArrayList<>();
         /** The path, whose last node gets the ban. */
         private final List<String> nodes;
 
@@ -128,7 +133,9 @@ public final class BanPathGenerator {
         private final String edgeType;
 
         Scenario(RandomGenerator random) {
-            maxDegree = random.nextInt(4) == 0 ? random.nextInt(2, MAX_DEGREE + 1) : commonDegree;
+            // Higher degrees are rare, so that the limit of a server's filter is usually commonDegree.
+            int degreeLimit = random.nextInt(40) == 0 ? MAX_DEGREE : commonDegree;
+            maxDegree = random.nextInt(4) == 0 ? random.nextInt(2, degreeLimit + 1) : commonDegree;
             edgeType = chooseElement(random, EDGE_TYPES);
             int hopCount = chooseElement(random, PATH_LENGTHS);
             nodes = Stream.generate(BanPathGenerator.this::createKey)
@@ -141,7 +148,7 @@ public final class BanPathGenerator {
                 removableEdges.add(chooseElement(random, edges));
             }
             addAlternatives(random, edges);
-            if (random.nextInt(3) == 0) {
+            if (random.nextBoolean()) {
                 addHub(random, edges);
             }
             if (random.nextInt(5) == 0) {
@@ -181,7 +188,7 @@ public final class BanPathGenerator {
                             startKeys,
                             null,
                             random.nextInt(4) == 0 ? random.nextInt(1, 7) : 4,
-                            random.nextInt(6) == 0 ? maxDegree + random.nextInt(-1, 2) : maxDegree,
+                            random.nextInt(6) == 0 ? maxDegree - 1 : maxDegree,
                             random.nextInt(6) == 0 ? List.of(edgeType) : List.of(),
                             MAX_VISITED));
         }
@@ -205,16 +212,22 @@ public final class BanPathGenerator {
             }
         }
 
-        /** Gives a node, which may be the ban, from maxDegree to maxDegree + 2 edges. */
+        /** Gives a node, which may be the ban, maxDegree edges, or more until a removal. */
         private void addHub(RandomGenerator random, List<Edge> edges) {
             String hub = nodes.get(random.nextInt(1, nodes.size()));
             int degree = (int) edges.stream()
                     .filter(edge -> edge.source().equals(hub) || edge.target().equals(hub))
                     .count();
-            int excessCount = random.nextInt(3);
+            int excessCount = chooseElement(random, EXCESS_COUNTS);
             List<Edge> leafEdges = createLeafEdges(random, hub, Math.max(1, maxDegree + excessCount - degree));
             pendingSteps.add(new WriteEdges(leafEdges, null));
-            removableEdges.addAll(leafEdges.subList(0, Math.min(excessCount, leafEdges.size())));
+            List<Edge> excessEdges = leafEdges.subList(0, Math.min(excessCount, leafEdges.size()));
+            if (random.nextBoolean()) {
+                removableEdges.addAll(excessEdges);
+            } else {
+                excessEdges.forEach(
+                        edge -> removableKeys.add(edge.source().equals(hub) ? edge.target() : edge.source()));
+            }
         }
 
         private void addEdgeSteps(RandomGenerator random, List<Edge> edges) {

@@ -53,6 +53,10 @@ final class BanPathWorkload {
         return convertEdges(generator.takeRemovableEdges());
     }
 
+    List<String> takeRemovableKeys() {
+        return generator.takeRemovableKeys();
+    }
+
     private void sendSteps(List<BanPathGenerator.Step> steps) {
         if (isStopped || steps.isEmpty()) {
             return;

@@ -154,9 +154,13 @@ final class RemovalWorkload {
     }
 
     private Selection drawSelection() {
-        List<TextEdge> pathEdges = removers.size() % 2 == 1 ? workload.takeRemovableEdges() : List.of();
+        List<TextEdge> pathEdges = removers.size() % 3 == 0 ? workload.takeRemovableEdges() : List.of();
         if (!pathEdges.isEmpty()) {
             return Selection.selectEdges(pathEdges);
+        }
+        List<String> pathKeys = removers.size() % 3 == 1 ? workload.takeRemovableKeys() : List.of();
+        if (!pathKeys.isEmpty()) {
+            return Selection.selectNodes(pathKeys, /* blocks= */ false);
         }
         if (hasShortPeriods && drawChance(random, 0.4)) {
             return Selection.selectLastSeenBefore(cluster.getScheduler().getNanoTime()

@@ -118,6 +118,10 @@ final class Workload {
         return banPaths == null ? List.of() : banPaths.takeRemovableEdges();
     }
 
+    List<String> takeRemovableKeys() {
+        return banPaths == null ? List.of() : banPaths.takeRemovableKeys();
+    }
+
     void stopCalls() {
         isStopped = true;
         if (banPaths != null) {
