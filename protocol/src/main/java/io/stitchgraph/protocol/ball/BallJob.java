@@ -2,9 +2,6 @@ package io.stitchgraph.protocol.ball;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.core.BanChange;
-import io.stitchgraph.core.Partitioner;
-import io.stitchgraph.core.Slice;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
@@ -180,7 +177,7 @@ final class BallJob {
         reachedSteps.getFirst().nodes.addNode(shardId, fingerprint);
     }
 
-    /** Adds the nodes that were banned after afterVersion and up to the result's banVersion, unless a removal has followed by then. */
+    /** Adds the nodes of a {@link BallRequest.ListBans} up to the result's banVersion. */
     void addBans(long afterVersion) {
         listingCount += shardCount;
         IntStream.range(0, shardCount).forEach(shardId -> listBans(shardId, afterVersion, new byte[0]));
@@ -204,26 +201,13 @@ final class BallJob {
     }
 
     private void listBans(int shardId, long afterVersion, byte[] position) {
-        var scan = new GroupRequest.Scan(
-                GroupRequest.Scan.Kind.BAN_CHANGES,
-                afterVersion,
-                result.banVersion(),
-                position,
-                context.getKnob("ballBanPageLimit", 1, GroupRequest.Scan.MAX_LIMIT));
-        callShard(shardId, _ -> scan, 0, response -> {
-            Slice<BanChange> page = GroupRequest.Scan.decodeSlice(response.payload(), BanChange::decode);
-            for (BanChange change : page.items()) {
-                if (change.banned()) {
-                    addBan(
-                            shardId,
-                            Partitioner.getFingerprint(context.partitioner().hashKey(change.node())));
-                }
-            }
-            byte[] nextPosition = page.nextPosition();
-            if (nextPosition == null) {
+        callShard(shardId, _ -> new BallRequest.ListBans(afterVersion, result.banVersion(), position), 0, response -> {
+            var page = BallRequest.BannedNodes.decode(response.payload().openReader());
+            page.fingerprints().forEach(fingerprint -> addBan(shardId, fingerprint));
+            if (page.nextPosition().length == 0) {
                 listingCount--;
             } else {
-                listBans(shardId, afterVersion, nextPosition);
+                listBans(shardId, afterVersion, page.nextPosition());
             }
         });
     }

@@ -14,10 +14,41 @@ public sealed interface BallRequest extends GroupRequest {
     long version();
 
     /** Returns the first version that a retention must have kept. */
-    long getOldestVersion();
+    default long getOldestVersion() {
+        return version();
+    }
 
     /** Like {@link GroupRequest.Scan#RETRY_NANOS}. */
-    long getRetryNanos();
+    default long getRetryNanos() {
+        return GroupRequest.Scan.RETRY_NANOS;
+    }
+
+    /**
+     * Lists the nodes that were banned in (afterVersion, version], unless a removal has followed by then. From afterVersion 0 it
+     * lists only those that are banned at version. The response is {@link BannedNodes}.
+     */
+    record ListBans(long afterVersion, long version, byte[] position) implements BallRequest {
+        static ListBans decode(ByteReader reader) {
+            return new ListBans(reader.readVarint(), reader.readVarint(), reader.readBytes());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(afterVersion).writeVarint(version).writeBytes(position);
+        }
+    }
+
+    /** nextPosition is empty after the last page. */
+    record BannedNodes(IntList fingerprints, byte[] nextPosition) {
+        public static BannedNodes decode(ByteReader reader) {
+            return new BannedNodes(readFingerprints(reader), reader.readBytes());
+        }
+
+        public void encode(ByteWriter writer) {
+            writeFingerprints(fingerprints, writer);
+            writer.writeBytes(nextPosition);
+        }
+    }
 
     /**
      * Asks which nodes have gained or lost edges in (afterVersion, version]. The response is {@link ChangedNodes}.
@@ -32,11 +63,6 @@ public sealed interface BallRequest extends GroupRequest {
         @Override
         public long getOldestVersion() {
             return afterVersion;
-        }
-
-        @Override
-        public long getRetryNanos() {
-            return GroupRequest.Scan.RETRY_NANOS;
         }
 
         @Override

@@ -90,6 +90,7 @@ public final class MessageCodec {
             new Type<>(176, BallRequest.Expand.class, BallRequest.Expand::decode),
             new Type<>(177, BallMessage.Poll.class, BallMessage.Poll::decode),
             new Type<>(178, BallMessage.Answer.class, BallMessage.Answer::decode),
+            new Type<>(179, BallRequest.ListBans.class, BallRequest.ListBans::decode),
             new Type<>(140, GroupRequest.FindBanDecisions.class, GroupRequest.FindBanDecisions::decode),
             new Type<>(80, RootCommand.ChangeOperation.class, RootCommand.ChangeOperation::decode),
             new Type<>(81, GroupRequest.ManageOperations.class, GroupRequest.ManageOperations::decode),

@@ -111,6 +111,7 @@ class MessageCodecTest {
             new RootCommand.ShippingProgress(1, 2, 3, LAGGING_DESTINATIONS),
             new RootCommand.RequestShipping(4),
             new CallRequest(1, 2, new BallRequest.ListChanges(3, 4, true)),
+            new CallRequest(1, 2, new BallRequest.ListBans(3, 4, new byte[] {5})),
             new CallRequest(
                     1,
                     2,

@@ -29,6 +29,14 @@ final class BallView {
     /** Longer than a requested round of shipping and a job of the builder in a large cluster. */
     private static final long MAX_WAIT_NANOS = 2000 * MILLISECOND;
 
+    /** A pruned search may wait for new bans, so searches in heavy components start pruned only if this share would become large. */
+    private static final double MIN_LARGE_SHARE = 1.0 / 8;
+
+    private static final double SAMPLE_WEIGHT = 1.0 / 32;
+
+    /** One in this many of them still starts without the filter, to measure that share. */
+    private static final int SAMPLE_INTERVAL = 256;
+
     private record Waiter(
             Request<?> request, long deadlineNanos, Predicate<Ball> isReady, Consumer<@Nullable Ball> onEnd) {}
 
@@ -46,6 +54,9 @@ final class BallView {
 
     /** True if a search has waited in vain since the filter last advanced. */
     private boolean isStalled;
+
+    private double largeShare;
+    private int heavySearchCount;
 
     BallView(Services gateway, Consumer<List<BallMessage.Demand>> onDemands) {
         this.gateway = gateway;
@@ -79,6 +90,19 @@ final class BallView {
             counts.addSearches(maxDegree, 1);
             reportTask.runWithin(REPORT_NANOS);
         }
+    }
+
+    /** Returns true if a search in a heavy component should start pruned. If not, it must call {@link #recordLargeSample} when it becomes large. */
+    boolean startsPruned(long maxDegree) {
+        if (servesDegree(maxDegree) && largeShare >= MIN_LARGE_SHARE && ++heavySearchCount % SAMPLE_INTERVAL != 0) {
+            return true;
+        }
+        largeShare *= 1 - SAMPLE_WEIGHT;
+        return false;
+    }
+
+    void recordLargeSample() {
+        largeShare += SAMPLE_WEIGHT;
     }
 
     /** Returns true if the filter is for at least maxDegree, at whatever versions. */

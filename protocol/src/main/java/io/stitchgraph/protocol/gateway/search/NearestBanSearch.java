@@ -10,9 +10,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The search of a check from one key. It is a {@link PrunedSearch} in a heavy component, and elsewhere once a {@link BanSearch} would
- * become large. That needs a ball filter which covers its degree, its edges and its bans. It waits for one for a while, and otherwise is
- * a BanSearch. Both return the same path. Owned by the event loop.
+ * The search of a check from one key. It is a {@link PrunedSearch} once a {@link BanSearch} would become large, or from the start in
+ * a heavy component where many do. That needs a ball filter which covers its degree, its edges and its bans. It waits for one for a
+ * while, and otherwise is a BanSearch. Both return the same path. Owned by the event loop.
  */
 final class NearestBanSearch {
     private static final long UNKNOWN_VERSION = -1;
@@ -38,8 +38,13 @@ final class NearestBanSearch {
     }
 
     void start(boolean isHeavy) {
-        if (!isHeavy || !balls.servesDegree(traversal.limits.maxDegree()) || !tryPruning()) {
+        if (!isHeavy) {
             startPlain(this::tryPruning);
+        } else if (!balls.startsPruned(traversal.limits.maxDegree()) || !tryPruning()) {
+            startPlain(() -> {
+                balls.recordLargeSample();
+                return tryPruning();
+            });
         }
     }
 

@@ -1,6 +1,8 @@
 package io.stitchgraph.protocol.shard.read;
 
+import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -8,6 +10,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BallRequest;
 import io.stitchgraph.protocol.message.BallRequest.NextPage;
 import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.NeighborhoodRequest;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.NeighborEntry;
@@ -23,6 +26,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -55,6 +59,26 @@ final class BallScan {
         this.store = store;
         this.isAbandoned = isAbandoned;
         this.onResult = onResult;
+    }
+
+    void listBans(BallRequest.ListBans request, LabelIndex index) {
+        Slice<BanChange> page = index.listBanChanges(
+                request.afterVersion(),
+                request.version(),
+                request.position(),
+                context.getKnob("ballBanPageLimit", 1, GroupRequest.Scan.MAX_LIMIT));
+        IntList fingerprints = new IntArrayList();
+        for (BanChange change : page.items()) {
+            if (change.banned()
+                    && (request.afterVersion() > 0
+                            || index.findLastBanChanges(change.node(), request.version())
+                                    .isBanned())) {
+                addIfLocal(change.node(), fingerprints);
+            }
+        }
+        new BallRequest.BannedNodes(fingerprints, Objects.requireNonNullElse(page.nextPosition(), FIRST_POSITION))
+                .encode(result);
+        onResult.accept(Bytes.wrap(result));
     }
 
     void listChanges(BallRequest.ListChanges request) {

@@ -120,21 +120,14 @@ public final class ShardScanner {
 
     public void handleBallRequest(Caller caller, BallRequest request) {
         recordChanges();
-        runWhenReadable(
-                caller,
-                request.version(),
-                /* readsEdges= */ true,
-                () -> {
-                    boolean hasCapacity = runningScans.getCount() < MAX_RUNNING_SCANS;
-                    if (startScan(
-                            caller,
-                            request.getRetryNanos(),
-                            request.version(),
-                            request.getOldestVersion(),
-                            hasCapacity)) {
-                        runWithReverseEntries(caller, () -> runBallScan(caller, request));
-                    }
-                });
+        boolean readsEdges = !(request instanceof BallRequest.ListBans);
+        runWhenReadable(caller, request.version(), readsEdges, () -> {
+            boolean hasCapacity = runningScans.getCount() < MAX_RUNNING_SCANS;
+            if (startScan(
+                    caller, request.getRetryNanos(), request.version(), request.getOldestVersion(), hasCapacity)) {
+                runWithReverseEntries(caller, () -> runBallScan(caller, request));
+            }
+        });
     }
 
     public void recordChanges() {
@@ -151,10 +144,15 @@ public final class ShardScanner {
                 log.getEdgeStore(),
                 runningScans.createAbandonmentTest(caller),
                 payload -> sendPayload(caller, payload));
-        switch (request) {
-            case BallRequest.ListChanges changes -> scan.listChanges(changes);
-            case BallRequest.Expand expansion ->
-                scan.expandNodes(expansion, follower.getLabels().getIndex(request.version()));
+        LabelIndex index = follower.getLabels().getIndex(request.version());
+        try {
+            switch (request) {
+                case BallRequest.ListBans bans -> scan.listBans(bans, index);
+                case BallRequest.ListChanges changes -> scan.listChanges(changes);
+                case BallRequest.Expand expansion -> scan.expandNodes(expansion, index);
+            }
+        } catch (CorruptDataException _) {
+            refuseCursor(caller);
         }
     }
 
