@@ -15,6 +15,9 @@ import java.util.SplittableRandom;
 
 /** Sends the requests of a {@link BanPathGenerator} to random servers, open-loop. */
 final class BanPathWorkload {
+    /** With their lowest values, every search of a check is pruned. */
+    static final List<String> PRUNING_KNOBS = List.of("ballMinSearchCount", "unprunedReadCount");
+
     private static final List<Integer> COMMON_DEGREES = List.of(3, 5, 30, 30);
 
     private final GraphCluster cluster;

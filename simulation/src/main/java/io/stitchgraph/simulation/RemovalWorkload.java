@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removals of every kind, blocks and unblocks beside a {@link Workload}. Most name what the workload has just written or
@@ -103,6 +104,20 @@ final class RemovalWorkload {
         caller.runLater(Draws.drawMillis(random, 20, 3_000), this::startNextRemoval);
     }
 
+    void startPathRemoval() {
+        Selection selection = takePathSelection();
+        if (selection != null) {
+            removers.add(new Remover(
+                    cluster,
+                    client,
+                    caller,
+                    "removal" + removers.size(),
+                    selection,
+                    /* removesIsolatedNodes= */ false,
+                    /* isDryRun= */ false));
+        }
+    }
+
     void stopRemovals() {
         isStopped = true;
     }
@@ -153,14 +168,20 @@ final class RemovalWorkload {
         return counters;
     }
 
-    private Selection drawSelection() {
-        List<TextEdge> pathEdges = removers.size() % 3 == 0 ? workload.takeRemovableEdges() : List.of();
-        if (!pathEdges.isEmpty()) {
-            return Selection.selectEdges(pathEdges);
+    /** Returns null if the {@link BanPathWorkload} has nothing to remove. */
+    private @Nullable Selection takePathSelection() {
+        List<String> keys = removers.size() % 2 == 1 ? workload.takeRemovableKeys() : List.of();
+        if (!keys.isEmpty()) {
+            return Selection.selectNodes(keys, /* blocks= */ false);
         }
-        List<String> pathKeys = removers.size() % 3 == 1 ? workload.takeRemovableKeys() : List.of();
-        if (!pathKeys.isEmpty()) {
-            return Selection.selectNodes(pathKeys, /* blocks= */ false);
+        List<TextEdge> edges = workload.takeRemovableEdges();
+        return edges.isEmpty() ? null : Selection.selectEdges(edges);
+    }
+
+    private Selection drawSelection() {
+        Selection pathSelection = removers.size() % 3 < 2 ? takePathSelection() : null;
+        if (pathSelection != null) {
+            return pathSelection;
         }
         if (hasShortPeriods && drawChance(random, 0.4)) {
             return Selection.selectLastSeenBefore(cluster.getScheduler().getNanoTime()

@@ -1,6 +1,7 @@
 package io.stitchgraph.simulation;
 
 import io.stitchgraph.platform.Knobs;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -11,6 +12,7 @@ final class SeedKnobs implements Knobs {
     private final double probability;
     private final Map<String, Integer> valuesByName = new TreeMap<>();
     private final Map<String, Integer> loweredValuesByName = new TreeMap<>();
+    private List<String> minimizedNames = List.of();
 
     /** @param probability the chance of each knob to be lowered */
     SeedKnobs(long seed, double probability) {
@@ -18,9 +20,18 @@ final class SeedKnobs implements Knobs {
         this.probability = probability;
     }
 
+    /** Gives the knobs with names their lowest values. None may have been read. */
+    void minimizeKnobs(List<String> names) {
+        minimizedNames = names;
+    }
+
     @Override
     public int getValue(String name, int minValue, int defaultValue) {
         return valuesByName.computeIfAbsent(name, _ -> {
+            if (minimizedNames.contains(name)) {
+                loweredValuesByName.put(name, minValue);
+                return minValue;
+            }
             var random = new SplittableRandom(31 * seed + name.hashCode()).split();
             if (minValue == defaultValue || !Draws.drawChance(random, probability)) {
                 return defaultValue;

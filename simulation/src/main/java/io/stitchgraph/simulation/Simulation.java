@@ -97,6 +97,9 @@ final class Simulation {
         knobs = new SeedKnobs(
                 seed,
                 hasExtensions && Draws.drawChance(knobRandom, KNOBS_PROBABILITY) ? knobRandom.nextDouble(0.1, 0.7) : 0);
+        if (hasExtensions && Math.floorMod(config.settings().hashSeed() >> 16, 3) > 0) {
+            knobs.minimizeKnobs(BanPathWorkload.PRUNING_KNOBS);
+        }
         cluster.setKnobs(knobs);
         client = new RecordingClient(cluster);
         if (config.hasLargeHeap()) {

@@ -16,16 +16,16 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class BanPathTest {
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("banPathSeedCount", 4));
+        return LongStream.range(0, Long.getLong("banPathSeedCount", 5));
     }
 
-    /** The two lowest bits of seed select loads and removals. */
+    /** The seeds take turns with loads, removals of every kind, both, and only lists, which need no new filter. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesOracle(long seed) {
         var random = new SplittableRandom(seed);
         Knobs knobs = (name, minValue, defaultValue) ->
-                name.equals("ballMinSearchCount") || name.equals("unprunedReadCount") ? minValue : defaultValue;
+                BanPathWorkload.PRUNING_KNOBS.contains(name) ? minValue : defaultValue;
         var script = new ScriptedCluster(seed, random.nextInt(3, 7), random.nextInt(2, 7), 25, 4096, knobs);
         var workload = new Workload(script.cluster, script.client, random.split());
         var operations = new OperationWorkload(script.cluster, script.client, workload, random.split(), List.of());
@@ -34,14 +34,19 @@ final class BanPathTest {
         workload.startCalls(10);
         workload.startBanPaths(random.split(), 150);
         script.runFor(Duration.ofSeconds(2));
-        if ((seed & 1) != 0) {
+        if (seed % 5 == 1 || seed % 5 == 3) {
             operations.startOperations();
         }
-        if ((seed & 2) != 0) {
+        if (seed % 5 == 2 || seed % 5 == 3) {
             removals.startRemovals();
         }
 
-        script.runFor(Duration.ofSeconds(6));
+        for (int step = 0; step < 12; step++) {
+            script.runFor(Duration.ofMillis(500));
+            if (seed % 5 == 4) {
+                removals.startPathRemoval();
+            }
+        }
         operations.stopOperations();
         removals.stopRemovals();
         operations.finishOperations();
