@@ -1,5 +1,6 @@
 package io.stitchgraph.oracle;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +32,9 @@ public final class BanPathGenerator {
     private static final int RECENT_SCENARIO_COUNT = 12;
     private static final int MAX_WAVE_SIZE = 300;
 
+    /** Most hubs precede their paths by this many scenarios, because a filter takes a recent hub for an ordinary node. */
+    private static final int HUB_AGE = 40;
+
     /** Joins most scenarios into one component with a ban. No search of up to MAX_DEGREE passes it. */
     private static final String SHARED_HUB = "path:hub";
 
@@ -42,6 +46,8 @@ public final class BanPathGenerator {
     private final List<Scenario> finishedScenarios = new ArrayList<>();
     private final List<Scenario> loadedScenarios = new ArrayList<>();
     private final List<Scenario> reducedScenarios = new ArrayList<>();
+    private final ArrayDeque<Scenario> delayedScenarios = new ArrayDeque<>();
+    private int scenarioCount;
     private int keyCount;
 
     /** commonDegree is the maxDegree of most searches, and at least 2. Most scenarios join the component of giantKey, which should be heavy. */
@@ -64,7 +70,17 @@ public final class BanPathGenerator {
             return List.of(searched.reversed().get(random.nextInt(ageLimit)).createSearch(random));
         }
         if (activeScenarios.size() < ACTIVE_SCENARIO_COUNT) {
-            activeScenarios.add(new Scenario(random));
+            Scenario delayed = delayedScenarios.peekFirst();
+            if (delayed != null && scenarioCount - delayed.number > HUB_AGE) {
+                activeScenarios.add(delayedScenarios.removeFirst());
+            } else {
+                var created = new Scenario(random);
+                if (created.hubStep != null) {
+                    delayedScenarios.addLast(created);
+                    return List.of(created.hubStep);
+                }
+                activeScenarios.add(created);
+            }
         }
         Scenario scenario = chooseElement(random, activeScenarios);
         Step step = scenario.pendingSteps.removeFirst();
@@ -122,6 +138,7 @@ public final class BanPathGenerator {
     }
 
     private final class Scenario {
+        final int number = scenarioCount++;
         final List<Step> pendingSteps = new ArrayList<>();
         final List<Edge> loadEdges = new ArrayList<>();
         final List<Edge> removableEdges = new ArrayList<>();
@@ -131,6 +148,10 @@ public final class BanPathGenerator {
 
         private final int maxDegree;
         private final String edgeType;
+
+        /** Precedes all other steps. */
+        @Nullable
+        Step hubStep;
 
         Scenario(RandomGenerator random) {
             // Higher degrees are rare, so that the limit of a server's filter is usually commonDegree.
@@ -220,7 +241,11 @@ public final class BanPathGenerator {
                     .count();
             int excessCount = chooseElement(random, EXCESS_COUNTS);
             List<Edge> leafEdges = createLeafEdges(random, hub, Math.max(1, maxDegree + excessCount - degree));
-            pendingSteps.add(new WriteEdges(leafEdges, null));
+            if (excessCount > 0 && random.nextInt(4) > 0) {
+                hubStep = new WriteEdges(leafEdges, null);
+            } else {
+                pendingSteps.add(new WriteEdges(leafEdges, null));
+            }
             List<Edge> excessEdges = leafEdges.subList(0, Math.min(excessCount, leafEdges.size()));
             if (random.nextBoolean()) {
                 removableEdges.addAll(excessEdges);

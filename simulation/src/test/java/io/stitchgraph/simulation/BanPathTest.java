@@ -41,7 +41,7 @@ final class BanPathTest {
             removals.startRemovals();
         }
 
-        for (int step = 0; step < 12; step++) {
+        for (int step = 0; step < 16; step++) {
             script.runFor(Duration.ofMillis(500));
             if (seed % 5 == 4) {
                 removals.startPathRemoval();
