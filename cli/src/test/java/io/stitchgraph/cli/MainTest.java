@@ -28,6 +28,16 @@ class MainTest {
     }
 
     @Test
+    void refusesExportUnderTheNameOfAnotherFormat() {
+        for (String name : List.of("x.csv", "x.csv.gz", "x.parquet", "x.jsonl.zst")) {
+            var errors = new StringWriter();
+            assertThat(Main.createCommandLine().setErr(new PrintWriter(errors)).execute("export", "--output", name))
+                    .isEqualTo(2);
+            assertThat(errors.toString()).contains("--output " + name);
+        }
+    }
+
+    @Test
     void doesNotTakeKeyForHelpOption() {
         var errors = new StringWriter();
         assertThat(Main.createCommandLine().setErr(new PrintWriter(errors)).execute("ban", "account:1", "-hKEY"))

@@ -43,6 +43,8 @@ public final class ExportCommand implements Callable<Integer> {
     /** The first characters of a formula, and the apostrophe, so that removing one apostrophe restores any key. */
     private static final Pattern ESCAPED_KEY_START = Pattern.compile("\\s*[=+@-]|'");
 
+    private static final Pattern OTHER_COMPRESSION = Pattern.compile("(?i)\\.(zstd?|bz2|xz|lz4|snappy|zip|7z|tar(\\.gz)?|tgz)$");
+
     enum Content {
         GRAPH,
         COMPONENTS,
@@ -149,6 +151,14 @@ public final class ExportCommand implements Callable<Integer> {
         String error = null;
         if (content != Content.COMPONENTS && getFormat() != Format.JSONL) {
             error = "--format " + getFormat().name().toLowerCase(Locale.ROOT) + " needs --content components";
+        } else if (!isPerShard && OTHER_COMPRESSION.matcher(outputFile.toString()).find()) {
+            error = "--output " + outputFile + " names a compression that export does not write; use .gz, or a pipe";
+        } else if (content != Content.COMPONENTS
+                && requestedFormat == null
+                && !isPerShard
+                && findOutputFormat() != Format.JSONL) {
+            error = "a backup is JSON Lines, so --output " + outputFile
+                    + " needs the extension .jsonl, or --content components";
         } else if (afterVersion != null && content != Content.GRAPH) {
             error = "--after-version needs --content graph";
         } else if (content == Content.SALVAGE && shardId == null) {
@@ -169,9 +179,13 @@ public final class ExportCommand implements Callable<Integer> {
         if (requestedFormat != null) {
             return requestedFormat;
         }
+        return content == Content.COMPONENTS ? findOutputFormat() : Format.JSONL;
+    }
+
+    private Format findOutputFormat() {
         String name = outputFile.toString().toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
         for (Format format : Format.values()) {
-            if (content == Content.COMPONENTS && name.endsWith(format.getExtension())) {
+            if (name.endsWith(format.getExtension())) {
                 return format;
             }
         }

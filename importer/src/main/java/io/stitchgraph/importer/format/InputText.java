@@ -52,7 +52,8 @@ public record InputText(
 
     /** stream must support marks. */
     public static InputText open(InputStream stream, InputOptions runOptions) throws IOException {
-        boolean isExport = runOptions.readsExports() && JsonLinesParser.isVerbatimExportLine(peekFirstLine(stream));
+        String firstLine = runOptions.readsExports() ? peekFirstLine(stream) : "";
+        boolean isExport = JsonLinesParser.isVerbatimExportLine(firstLine);
         InputOptions options = isExport ? runOptions.createExportOptions() : runOptions;
         BoundedInputStream countedStream =
                 BoundedInputStream.builder().setInputStream(stream).get();
@@ -63,7 +64,7 @@ public record InputText(
                         .onMalformedInput(CodingErrorAction.REPLACE)
                         .onUnmappableCharacter(CodingErrorAction.REPLACE)
                         .replaceWith(RecordSink.DECODING_ERROR_MARK));
-        LineReader reader = new LineReader(new LineLengthLimiter(decoder), countedStream);
+        LineReader reader = new LineReader(new LineLengthLimiter(EdgeListingReader.isListing(firstLine) ? new EdgeListingReader(decoder) : decoder), countedStream);
         int lineOffset = 0;
         while (options.skippedLineCount != null && lineOffset < options.skippedLineCount && reader.readLine() != null) {
             lineOffset++;

@@ -1,5 +1,7 @@
 package io.stitchgraph.importer.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -49,6 +51,7 @@ public final class JsonLinesParser {
                             + "\"version\":[0-9]+(,\"bare\":true|(,\"(time|reason|reference|tokenName)\":TEXT){1,4})?}|\\{\"end\":true,\"version\":.*")
                     .replace("TEXT", "\"(?:[^\"\\\\]++|\\\\.)*+\""));
     private static final Pattern EXPORT_TIME = Pattern.compile("[0-9]{4}-[0-9-]{5}T[0-9:]{8}\\.[0-9]{3}Z");
+    private static final Pattern STORABLE_TEXT = Pattern.compile("[^\\p{Cc}\\p{Cs}]+");
     private static final int EXPORT_EDGE_FIELD_COUNT = 4;
     private static final int EXPORT_BAN_FIELD_COUNT = 3;
     private static final int EXPORT_NODE_FIELD_COUNT = 2;
@@ -139,7 +142,7 @@ public final class JsonLinesParser {
                 Field.TOKEN_NAME,
                 "time",
                 Field.TIME));
-        fieldsByName.put("afterversion", Field.AFTER_VERSION);
+        fieldsByName.putAll(Map.of("afterversion", Field.AFTER_VERSION, "salvage", Field.SALVAGE));
         fieldsByName.put(getName(Field.TYPE).toLowerCase(Locale.ROOT), Field.TYPE);
         if (options.typeColumn == null && options.type == null) {
             fieldsByName.putAll(Map.of("edge_type", Field.TYPE, "edgetype", Field.TYPE));
@@ -408,9 +411,9 @@ public final class JsonLinesParser {
                         node,
                         banned == JsonToken.VALUE_TRUE,
                         isFromExport ? getVersion() : 0,
-                        getNoteText(Field.REASON),
-                        getNoteText(Field.REFERENCE),
-                        isFromExport ? getNoteText(Field.TOKEN_NAME) : null,
+                        getNoteText(Field.REASON, isFromExport),
+                        getNoteText(Field.REFERENCE, isFromExport),
+                        isFromExport ? getNoteText(Field.TOKEN_NAME, isFromExport) : null,
                         isFromExport ? findExportTime() : null));
         return null;
     }
@@ -539,10 +542,15 @@ public final class JsonLinesParser {
         return token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT ? texts.get(field) : null;
     }
 
-    private @Nullable String getNoteText(Field field) {
-        return tokens.get(field) == JsonToken.VALUE_NULL
-                ? null
-                : BanOptions.normalizeText(ChangeEvents.findAvailableText(texts.get(field)));
+    /** An export keeps every text that a cluster can store, also a blank one. */
+    private @Nullable String getNoteText(Field field, boolean isFromExport) {
+        String text = tokens.get(field) == JsonToken.VALUE_NULL ? null : texts.get(field);
+        return isFromExport
+                        && text != null
+                        && STORABLE_TEXT.matcher(text).matches()
+                        && text.getBytes(UTF_8).length <= BanOptions.MAX_TEXT_BYTES
+                ? text
+                : BanOptions.normalizeText(ChangeEvents.findAvailableText(text));
     }
 
     private String describeInvalidField(Field field) {
