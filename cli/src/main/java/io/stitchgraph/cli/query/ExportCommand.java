@@ -43,7 +43,8 @@ public final class ExportCommand implements Callable<Integer> {
     /** The first characters of a formula, and the apostrophe, so that removing one apostrophe restores any key. */
     private static final Pattern ESCAPED_KEY_START = Pattern.compile("\\s*[=+@-]|'");
 
-    private static final Pattern OTHER_COMPRESSION = Pattern.compile("(?i)\\.(zstd?|bz2|xz|lz4|snappy|zip|7z|tar(\\.gz)?|tgz)$");
+    private static final Pattern OTHER_COMPRESSION =
+            Pattern.compile("(?i)\\.(zstd?|bz2|xz|lz4|snappy|zip|7z|tar(\\.gz)?|tgz)$");
 
     enum Content {
         GRAPH,
@@ -151,7 +152,8 @@ public final class ExportCommand implements Callable<Integer> {
         String error = null;
         if (content != Content.COMPONENTS && getFormat() != Format.JSONL) {
             error = "--format " + getFormat().name().toLowerCase(Locale.ROOT) + " needs --content components";
-        } else if (!isPerShard && OTHER_COMPRESSION.matcher(outputFile.toString()).find()) {
+        } else if (!isPerShard
+                && OTHER_COMPRESSION.matcher(outputFile.toString()).find()) {
             error = "--output " + outputFile + " names a compression that export does not write; use .gz, or a pipe";
         } else if (content != Content.COMPONENTS
                 && requestedFormat == null

@@ -45,13 +45,16 @@ final class EdgeListingReader extends Reader {
 
     /** Several listings may follow each other. An edge loses its version, with which it would be a line of an export. */
     private boolean readNextEdge() throws IOException {
-        for (JsonToken token = json.nextToken(); token != JsonToken.START_OBJECT || !isInsideEdges(); token = json.nextToken()) {
+        for (JsonToken token = json.nextToken();
+                token != JsonToken.START_OBJECT || !isInsideEdges();
+                token = json.nextToken()) {
             if (token == null) {
                 return false;
             } else if (token == JsonToken.FIELD_NAME
                     && json.getParsingContext().getCurrentIndex() == 0
                     && !"componentId".equals(json.currentName())) {
-                throw new InputException(edgeCount + 1, "expected only listings; pass other lines in a file of their own");
+                throw new InputException(
+                        edgeCount + 1, "expected only listings; pass other lines in a file of their own");
             }
         }
         var text = new StringWriter();

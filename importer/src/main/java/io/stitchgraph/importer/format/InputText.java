@@ -64,7 +64,10 @@ public record InputText(
                         .onMalformedInput(CodingErrorAction.REPLACE)
                         .onUnmappableCharacter(CodingErrorAction.REPLACE)
                         .replaceWith(RecordSink.DECODING_ERROR_MARK));
-        LineReader reader = new LineReader(new LineLengthLimiter(EdgeListingReader.isListing(firstLine) ? new EdgeListingReader(decoder) : decoder), countedStream);
+        LineReader reader = new LineReader(
+                new LineLengthLimiter(
+                        EdgeListingReader.isListing(firstLine) ? new EdgeListingReader(decoder) : decoder),
+                countedStream);
         int lineOffset = 0;
         while (options.skippedLineCount != null && lineOffset < options.skippedLineCount && reader.readLine() != null) {
             lineOffset++;

@@ -48,14 +48,16 @@ class ExportInputTest extends InputTestBase {
 
     @Test
     void recognizesMarkedSalvage() throws IOException {
-        RecordSink sink = parseFiles(List.of(writeFile("salvage", EXPORT.replace("\"edgeCount\":1", "\"edgeCount\":1,\"salvage\":true"))));
+        RecordSink sink = parseFiles(
+                List.of(writeFile("salvage", EXPORT.replace("\"edgeCount\":1", "\"edgeCount\":1,\"salvage\":true"))));
 
         assertThat(sink.getExports().getCompleteFiles().getFirst().isSalvage()).isTrue();
     }
 
     @Test
     void keepsBlankReasonOfExport() throws IOException {
-        RecordSink sink = parseFiles(List.of(writeFile("backup", EXPORT.replace("\"version\":2}", "\"version\":2,\"reason\":\" \"}"))));
+        RecordSink sink = parseFiles(
+                List.of(writeFile("backup", EXPORT.replace("\"version\":2}", "\"version\":2,\"reason\":\" \"}"))));
 
         assertThat(sink.getBans().getState("email:josé").getOptions().reason()).isEqualTo(" ");
     }
@@ -69,7 +71,8 @@ class ExportInputTest extends InputTestBase {
         parseFiles(List.of(writeFile("saved-edges.json", listing + listing)), "--verbatim-keys");
 
         assertThat(edges).hasSize(40_000).containsOnly(EXPORT_EDGE);
-        assertThatThrownBy(() -> parseFiles(List.of(writeFile("cut.json", listing.substring(0, 1000))), "--verbatim-keys"))
+        assertThatThrownBy(() ->
+                        parseFiles(List.of(writeFile("cut.json", listing.substring(0, 1000))), "--verbatim-keys"))
                 .hasMessageContaining("the listing has invalid JSON");
         assertThatThrownBy(() -> parseFiles(List.of(writeFile("mixed.json", listing + EDGE_LINE)), "--verbatim-keys"))
                 .hasMessageContaining("expected only listings");
