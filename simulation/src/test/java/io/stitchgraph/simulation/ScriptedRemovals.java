@@ -136,12 +136,21 @@ final class ScriptedRemovals {
 
     /** Returns the counts of an audit of version, which must find no mismatch. */
     Map<String, Long> runAudit(long version) {
+        return waitForAudit(startAudit(version));
+    }
+
+    /** Returns a list that receives each polled state of the audit. */
+    List<OperationRecord> startAudit(long version) {
         String requestId = "audit" + operationCount++;
         OperationStatus started = this.<OperationStatus>callOperations((operations, callback) -> operations.startAudit(
                         requestId, new ReadMode.Pinned(version), DEFAULT_TIMEOUT_MILLIS, callback))
                 .getResult();
         List<OperationRecord> records = new ArrayList<>(List.of(started.record()));
         caller.pollOperation(started.record().formatPublicId(), status -> records.add(status.record()));
+        return records;
+    }
+
+    Map<String, Long> waitForAudit(List<OperationRecord> records) {
         script.cluster.waitUntil(
                 "the audit has ended", TIMEOUT, () -> records.getLast().isEnded());
         Map<String, Long> counts = requireNonNull(records.getLast().result()).counts();

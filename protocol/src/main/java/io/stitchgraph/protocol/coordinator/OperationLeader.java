@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.coordinator;
 
+import io.stitchgraph.protocol.api.ClusterVersionRange;
+
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteWriter;
@@ -239,16 +241,14 @@ public final class OperationLeader {
         activities
                 .keySet()
                 .retainAll(unfinished.stream().map(OperationRecord::id).toList());
-        // One change of its own at a time, so that no two operations get a coordinator.
+        // One change of its own at a time, so that each assignment follows from the earlier ones.
         if (pendingChanges.stream().anyMatch(pending -> pending.caller() == null)) {
             return;
         }
-        boolean isJobAssigned =
-                unfinished.stream().anyMatch(record -> record.attempt().coordinatorId() != Attempt.NO_COORDINATOR);
         for (OperationRecord record : unfinished) {
             OperationChange change = record.state() == State.UPLOADING
                     ? superviseUpload(record)
-                    : superviseAttempt(record, isJobAssigned, hasFence);
+                    : superviseAttempt(record, unfinished, hasFence);
             if (change != null) {
                 LOGGER.info("{} {}: {}", record.getKind(), record.formatPublicId(), change);
                 logChange(null, change, change);
@@ -293,7 +293,7 @@ public final class OperationLeader {
     }
 
     private @Nullable OperationChange superviseAttempt(
-            OperationRecord record, boolean isJobAssigned, boolean hasFence) {
+            OperationRecord record, List<OperationRecord> unfinished, boolean hasFence) {
         if (record.getKind() == OperationKind.RETENTION) {
             return null; // It has no job.
         }
@@ -304,7 +304,7 @@ public final class OperationLeader {
             long ageNanos = progress == null ? 0 : progress.elapsedMillis() * MILLISECOND;
             long timeoutNanos = context.getTimeouts().extendTimeout(MAX_COORDINATOR_SILENCE_NANOS)
                     + JobTimeouts.computeExtensionNanos(ageNanos);
-            if (hasFence) {
+            if (hasFence && record.getKind() == OperationKind.REMOVAL) {
                 timeoutNanos = Math.min(
                         timeoutNanos, context.getTimeouts().extendTimeout(attempt.number() * MAX_FENCED_SILENCE_NANOS));
             }
@@ -316,17 +316,38 @@ public final class OperationLeader {
                             "its coordinator, server " + attempt.coordinatorId() + ", was silent");
         }
         long pauseNanos = Math.min((attempt.number() - 1) * RETRY_PAUSE_NANOS, MAX_RETRY_PAUSE_NANOS);
-        return isJobAssigned || silentNanos < pauseNanos
-                ? null
-                : new OperationChange.Assign(record.id(), attempt.number(), chooseCoordinator());
+        List<Integer> busyIds = unfinished.stream()
+                .filter(OperationRecord::hasCoordinator)
+                .map(other -> other.attempt().coordinatorId())
+                .toList();
+        if (silentNanos < pauseNanos || !(busyIds.isEmpty() || canRunBesideAudit(record, unfinished))) {
+            return null;
+        }
+        int coordinatorId = chooseCoordinator(busyIds);
+        // A server coordinates one operation at a time.
+        return busyIds.contains(coordinatorId) ? null : new OperationChange.Assign(record.id(), attempt.number(), coordinatorId);
     }
 
-    /** Prefers a server that hosts shards, and is neither avoided nor the root's leader. */
-    private int chooseCoordinator() {
+    /**
+     * An audit reads one version, and can take minutes. A removal passes nothing else. Its coordinator waits for the audit if it needs
+     * workers, which that of release 0.6.0 would not do.
+     */
+    private boolean canRunBesideAudit(OperationRecord record, List<OperationRecord> unfinished) {
+        return record.getKind() == OperationKind.REMOVAL
+                && context.view().getClusterVersion() >= ClusterVersionRange.RELEASE_070
+                && unfinished.stream()
+                        .filter(other -> other.getKind() != OperationKind.AUDIT && other.state() == State.RUNNING)
+                        .noneMatch(other -> other.hasCoordinator()
+                                || (other.id() < record.id() && !removals.get().retention().hasStarted(other)));
+    }
+
+    /** Prefers a server that hosts shards, and is neither avoided, nor the root's leader, nor among busyIds. */
+    private int chooseCoordinator(List<Integer> busyIds) {
         List<Integer> candidateIds = context.view().getPlacement().shards().stream()
                 .flatMap(shard -> shard.target().stream())
                 .distinct()
                 .filter(id -> id != context.serverId()
+                        && !busyIds.contains(id)
                         && !context.view().getAvoidedIds().contains(id))
                 .toList();
         return candidateIds.isEmpty()

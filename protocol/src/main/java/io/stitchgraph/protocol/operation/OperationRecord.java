@@ -126,6 +126,11 @@ public record OperationRecord(
         return Long.toString(id, Character.MAX_RADIX) + "-" + Integer.toUnsignedString(tag, Character.MAX_RADIX);
     }
 
+    /** Is meaningful only before the end. */
+    public boolean hasCoordinator() {
+        return attempt.coordinatorId() != Attempt.NO_COORDINATOR;
+    }
+
     public boolean isEnded() {
         return state == State.DONE || state == State.FAILED;
     }

@@ -214,7 +214,7 @@ public record OperationTable(
         return !waiting.isEmpty()
                 && waiting.getFirst().id() == id
                 && waiting.getFirst().getKind() == OperationKind.RETENTION
-                && waiting.stream().allMatch(record -> record.attempt().coordinatorId() == Attempt.NO_COORDINATOR);
+                && waiting.stream().noneMatch(OperationRecord::hasCoordinator);
     }
 
     /** Drops the texts that may name a key of a version before oldestVersion. */

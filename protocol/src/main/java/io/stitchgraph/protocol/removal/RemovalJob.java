@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.removal;
 
+import io.stitchgraph.protocol.operation.OperationKind;
+
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.core.BanDecision;
@@ -227,7 +229,15 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
         }
     }
 
+    /** Its workers would share the memory with those of an audit. No further audit starts during this attempt. */
     private void startFullPlanner(long version, RemovalSet removals) {
+        if (context.view().getOperations().records().stream()
+                .anyMatch(other -> other.getKind() == OperationKind.AUDIT && !other.isEnded() && other.hasCoordinator())) {
+            attempt.setWaitReason("it waits for the end of an audit");
+            attempt.retryLater(() -> attempt.readFreshVersion(newVersion -> startFullPlanner(newVersion, removals)));
+            return;
+        }
+        attempt.setWaitReason(null);
         Consumer<int[]> onLabelsUsedUp = labelCounts -> attempt.replaceStage(
                 labelCounts, reserved -> stageRemoval(reserved, version, /* planNanos= */ 0, removals));
         startPlanner(
