@@ -8,5 +8,6 @@
   - A base's chunks now depend only on its content. A new leader compares the stored chunks with its own, and appends the rest. It does not rely on their equality: a difference starts a new base.
 - **Rejected.** Purging one run at a time would need less space, but an expiry and a range of versions judge an entry by its versions in all runs.
 - **Cost.** A purge beside an audit can double a store's size until that audit ends, if the space is spare. A purge that frees little can use three quarters of the margin, so edges may be refused meanwhile.
-- **Remains.** A restart of a server repeats its merge from the first key.
+- **Restarts** repeated a server's merge from the first key. Its output files now have the purge's version in their names, and a restored purge leaves out the runs of such files. A field in the manifest would have needed the new cluster version,
+  and a repair would have had to clear it, whereas a repaired file gets another name. The remaining inputs may have only some of an entry's versions. That hides no fewer of them, except under a range of versions, which still starts again.
 - **Test.** `PurgeProgressTest`, `RetentionProgressTest`.

@@ -111,11 +111,14 @@ record EdgeHistory(VersionMarks marks, RemovalIndex removals, Retention retentio
         if (entry.version < removals.getLastVersion()) {
             start = countVersionsBefore(entry, 0, removals.findLastListing(entry, readVersion));
             List<RemovalIndex.VersionRule> rules = removals.listVersionRules();
-            for (int index = removals.countVersionRules(entry.version);
-                    index < rules.size() && rules.get(index).version() <= readVersion && start <= entry.laterCount;
-                    index++) {
-                int end = countVersionsBefore(entry, start, rules.get(index).version());
-                if (start < end && isMatch(rules.get(index), entry, start, end)) {
+            int end = start;
+            int index = removals.countVersionRules(entry.version);
+            while (index < rules.size() && rules.get(index).version() <= readVersion && start <= entry.laterCount) {
+                end = countVersionsBefore(entry, end, rules.get(index).version());
+                if (start == end) {
+                    // The edge is absent until its next version.
+                    index = removals.countVersionRules(entry.getVersion(start));
+                } else if (isMatch(rules.get(index++), entry, start, end)) {
                     start = end;
                 }
             }
@@ -180,8 +183,9 @@ record EdgeHistory(VersionMarks marks, RemovalIndex removals, Retention retentio
         if (mayLackRules || removals.findLastListing(entry, endVersion) > writeVersion) {
             return false;
         }
-        for (RemovalIndex.VersionRule rule : removals.listVersionRules()) {
-            if (rule.version() > writeVersion && rule.version() <= endVersion && mayMatch(rule.rule(), writeVersion)) {
+        List<RemovalIndex.VersionRule> rules = removals.listVersionRules();
+        for (int index = removals.countVersionRules(writeVersion); index < rules.size() && rules.get(index).version() <= endVersion; index++) {
+            if (mayMatch(rules.get(index).rule(), writeVersion)) {
                 return false;
             }
         }

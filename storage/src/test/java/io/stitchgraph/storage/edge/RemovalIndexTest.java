@@ -1,5 +1,9 @@
 package io.stitchgraph.storage.edge;
 
+import org.junit.jupiter.api.Timeout;
+
+import java.util.stream.LongStream;
+
 import static io.stitchgraph.storage.edge.StoreFixture.PARTITIONER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,6 +53,26 @@ class RemovalIndexTest {
                 .map(VersionedEdge::version)
                 .containsExactly(5L);
         assertThat(index.listEdges(2, 5, 3 * EDGES_PER_REMOVAL, 2)).isEmpty();
+    }
+
+    /** A walk through all rules would take 10^11 steps for each of the two questions. */
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void skipsTheExpiriesThatCannotAffectAnEntry() {
+        long lastVersion = 2_000_000;
+        var removals = new RemovalIndex(PARTITIONER)
+                .withRemovals(LongStream.rangeClosed(1, lastVersion / 10)
+                        .mapToObj(period -> new Removal(10 * period, List.of(new RemovalRule.Expiry(10 * period - 25))))
+                        .toList());
+        var history = new EdgeHistory(VersionMarks.EMPTY.withRemoval(lastVersion), removals);
+        EdgeView entry = EdgeView.createFor(createEdge(0), PARTITIONER);
+        entry.version = 1;
+        entry.addVersion(lastVersion - 2);
+
+        assertThat(LongStream.range(0, 500_000)
+                        .allMatch(_ -> history.findFirstVersion(entry, lastVersion) == lastVersion - 2
+                                && history.isRepeat(entry, lastVersion + 1)))
+                .isTrue();
     }
 
     private long findListing(int lastVersion, int edgeNumber, long maxVersion) {
