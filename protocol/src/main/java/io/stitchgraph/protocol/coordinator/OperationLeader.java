@@ -1,10 +1,9 @@
 package io.stitchgraph.protocol.coordinator;
 
-import io.stitchgraph.protocol.api.ClusterVersionRange;
-
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.job.JobTimeouts;
 import io.stitchgraph.protocol.message.Bytes;
@@ -325,7 +324,9 @@ public final class OperationLeader {
         }
         int coordinatorId = chooseCoordinator(busyIds);
         // A server coordinates one operation at a time.
-        return busyIds.contains(coordinatorId) ? null : new OperationChange.Assign(record.id(), attempt.number(), coordinatorId);
+        return busyIds.contains(coordinatorId)
+                ? null
+                : new OperationChange.Assign(record.id(), attempt.number(), coordinatorId);
     }
 
     /**
@@ -338,7 +339,8 @@ public final class OperationLeader {
                 && unfinished.stream()
                         .filter(other -> other.getKind() != OperationKind.AUDIT && other.state() == State.RUNNING)
                         .noneMatch(other -> other.hasCoordinator()
-                                || (other.id() < record.id() && !removals.get().retention().hasStarted(other)));
+                                || (other.id() < record.id()
+                                        && !removals.get().retention().hasStarted(other)));
     }
 
     /** Prefers a server that hosts shards, and is neither avoided, nor the root's leader, nor among busyIds. */

@@ -1,7 +1,5 @@
 package io.stitchgraph.protocol.removal;
 
-import io.stitchgraph.protocol.operation.OperationKind;
-
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.core.BanDecision;
@@ -21,6 +19,7 @@ import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.GroupRequest;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationResult;
@@ -232,7 +231,8 @@ final class RemovalJob implements OperationJob, StagingAttempt.Rounds {
     /** Its workers would share the memory with those of an audit. No further audit starts during this attempt. */
     private void startFullPlanner(long version, RemovalSet removals) {
         if (context.view().getOperations().records().stream()
-                .anyMatch(other -> other.getKind() == OperationKind.AUDIT && !other.isEnded() && other.hasCoordinator())) {
+                .anyMatch(other ->
+                        other.getKind() == OperationKind.AUDIT && !other.isEnded() && other.hasCoordinator())) {
             attempt.setWaitReason("it waits for the end of an audit");
             attempt.retryLater(() -> attempt.readFreshVersion(newVersion -> startFullPlanner(newVersion, removals)));
             return;

@@ -184,7 +184,9 @@ record EdgeHistory(VersionMarks marks, RemovalIndex removals, Retention retentio
             return false;
         }
         List<RemovalIndex.VersionRule> rules = removals.listVersionRules();
-        for (int index = removals.countVersionRules(writeVersion); index < rules.size() && rules.get(index).version() <= endVersion; index++) {
+        for (int index = removals.countVersionRules(writeVersion);
+                index < rules.size() && rules.get(index).version() <= endVersion;
+                index++) {
             if (mayMatch(rules.get(index).rule(), writeVersion)) {
                 return false;
             }

@@ -1,9 +1,5 @@
 package io.stitchgraph.storage.edge;
 
-import org.junit.jupiter.api.Timeout;
-
-import java.util.stream.LongStream;
-
 import static io.stitchgraph.storage.edge.StoreFixture.PARTITIONER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +8,9 @@ import io.stitchgraph.core.VersionedEdge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class RemovalIndexTest {
     private static final int EDGES_PER_REMOVAL = 900;
