@@ -88,6 +88,30 @@ class KeyFenceTest {
         assertThat(script.client.waitForCall(write).isSuccessful()).isTrue();
     }
 
+    /** No part is detached: the banned node keeps its label, and the other end is removed. */
+    @Test
+    void delaysUnbanOfIsolatedNodeAndWriteOfAbsentListedEdge() {
+        startCluster();
+        TextEdge pair = createEdge("banned", "other");
+        TextEdge absent = createEdge("ring", "hub");
+        removals.writeEdges(List.of(pair));
+        removals.writeBan("banned", true);
+        removals.dropCalls(call -> call instanceof StageRequest.AnySwitch);
+        Remover remover = removals.startRemoval(Selection.selectEdges(List.of(pair, absent)), /* removesIsolatedNodes= */ true);
+        removals.waitForDrop();
+
+        List<Call<?>> fenced = List.of(
+                script.client.writeBans(0, List.of("banned"), false, DEFAULT_TIMEOUT_MILLIS),
+                script.sendEdge(0, absent.source(), absent.target()));
+        script.runFor(Duration.ofMillis(300));
+
+        assertThat(fenced).noneMatch(Call::isDone);
+        finishFirstAttempt(remover);
+        assertThat(fenced).allMatch(call -> script.client.waitForCall(call).isSuccessful());
+        checkTotals("banned", 1, 0);
+        checkTotals("other", 0, 0);
+    }
+
     /** The edge is redundant at its lookups, so the root sees nothing of it but their version. */
     @Test
     void expiresWriteThatWasResolvedBeforeTheFence() {
