@@ -35,12 +35,12 @@ class SlowSwitchTest {
     private static final int REMOTE_READ_SERVER_COUNT = 12;
 
     private static final TextEdge BRIDGE = createEdge("ring0", "hub0");
-    private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
 
     private final List<Call<Components>> writes = new ArrayList<>();
     private ScriptedRemovals removals;
     private ScriptedCluster script;
     private int serverCount = 3;
+    private Duration writeInterval = Duration.ofMillis(100);
     private boolean isWriting;
     private long firstPauseNanos = Long.MAX_VALUE;
     private long lastSwitchNanos;
@@ -123,6 +123,22 @@ class SlowSwitchTest {
         BulkLoader loader = removals.loadEdges(List.of(createEdge("loaded", "hub")));
 
         assertThat(loader.isDone()).isTrue();
+    }
+
+    /** With 128 shards, requested rounds of shipping are 131 ms apart on average. */
+    @Test
+    void waitsForNoIntervalOfShippingInPause() {
+        removals = ScriptedRemovals.createForPlanner(Planner.LOCAL_PAUSED, serverCount, 128);
+        script = removals.script;
+        removals.writeEdges(List.of(BRIDGE));
+        writeInterval = Duration.ofMillis(2);
+        isWriting = true;
+        sendWrite();
+        recordPauses();
+
+        removals.waitForResult(removals.startRemoval(Selection.selectEdges(List.of(BRIDGE))));
+
+        checkSinglePause(65);
     }
 
     /** A period starts with a version of its own. */
@@ -240,6 +256,10 @@ class SlowSwitchTest {
         isWriting = true;
         sendWrite();
         script.runFor(Duration.ofSeconds(10)); // The timeouts adapt to the round trip.
+        recordPauses();
+    }
+
+    private void recordPauses() {
         removals.dropMessages(message -> {
             recordPause(message);
             return false;
@@ -265,7 +285,7 @@ class SlowSwitchTest {
                     List.of(createEdge("payer" + index, "hub" + index % 40)),
                     List.of(),
                     DEFAULT_TIMEOUT_MILLIS));
-            script.cluster.getScheduler().schedule(WRITE_INTERVAL.toNanos(), this::sendWrite);
+            script.cluster.getScheduler().schedule(writeInterval.toNanos(), this::sendWrite);
         }
     }
 

@@ -50,8 +50,10 @@ final class Shipper {
     private static final long REQUESTED_ROUND_NANOS_PER_PAIR = 8000;
     private static final long MAX_REQUESTED_ROUND_INTERVAL_NANOS = 500 * MILLISECOND;
 
-    /** A read often needs two rounds, because its first precedes the last assignments. After a quiet time it waits for neither. */
-    private static final int REQUESTED_ROUND_BURST = 2;
+    /** After a quiet time this many requested rounds wait for no interval: those of a removal's last steps, which delay writes. */
+    private static final int REQUESTED_ROUND_BURST = 3;
+
+    private static final long NO_INDEX = -1;
 
     /** A round that no read waits for starts this many shipments at a time, so that payments do not queue behind them all. */
     private static final int SHIPMENTS_PER_STEP = 8;
@@ -106,6 +108,13 @@ final class Shipper {
 
     private long lastStepNanos;
     private long requestedVersion;
+    /** The version through which all origins have shipped. */
+    private long shippedVersion;
+    /** The end of the last assignment that the leader has received. */
+    private long receivedCutIndex;
+    /** The cut that the log must reach before the next requested round, which would otherwise need a second one. */
+    private long awaitedCutIndex = NO_INDEX;
+
     private RootCommand.@Nullable ShippingProgress progress;
     private boolean isClosed;
 
@@ -164,7 +173,7 @@ final class Shipper {
 
     /** Returns true if a read waits for edges that no round has covered. */
     boolean isRequested() {
-        return requestedVersion > round.completeVersion();
+        return requestedVersion > Math.max(round.completeVersion(), shippedVersion);
     }
 
     /** Called after the log has applied assignments. */
@@ -182,7 +191,12 @@ final class Shipper {
         }
     }
 
+    void handleCut(long cutIndex) {
+        receivedCutIndex = cutIndex;
+    }
+
     void handleStatus(ShippingStatus status) {
+        shippedVersion = Math.max(shippedVersion, status.computeLowestVersion());
         if (status.requestedVersion() > requestedVersion) {
             requestedVersion = status.requestedVersion();
             roundTask.runSoon();
@@ -206,7 +220,7 @@ final class Shipper {
                     - context.getNanoTime();
             if (delayNanos > 0) {
                 roundTask.runWithin(delayNanos);
-            } else {
+            } else if (!isRequested() || hasLoggedAwaitedCut()) {
                 startRound();
             }
         }
@@ -220,6 +234,12 @@ final class Shipper {
                 roundTask.runSoon();
             }
         }
+    }
+
+    /** The first call after a round fixes that cut, because under load the log never reaches the newest. */
+    private boolean hasLoggedAwaitedCut() {
+        awaitedCutIndex = awaitedCutIndex == NO_INDEX ? receivedCutIndex : awaitedCutIndex;
+        return log.getCutIndex() >= awaitedCutIndex;
     }
 
     private boolean needsRound() {
@@ -244,12 +264,9 @@ final class Shipper {
     }
 
     private void startRound() {
-        if (isRequested()) {
-            long intervalNanos = computeIntervalNanos();
-            requestedRoundNanos = intervalNanos
-                    + Math.max(
-                            requestedRoundNanos, context.getNanoTime() - (REQUESTED_ROUND_BURST - 1) * intervalNanos);
-        }
+        boolean wasRequested = isRequested();
+        long intervalNanos = computeIntervalNanos();
+        awaitedCutIndex = NO_INDEX;
         round = new Round(log.getCutIndex(), log.getCompleteVersion());
         isRoundOpen = true;
         roundStartNanos = context.getNanoTime();
@@ -260,6 +277,10 @@ final class Shipper {
             if (isBehindRound(destination)) {
                 unstarted.addLast(destination);
             }
+        }
+        if (wasRequested && !unstarted.isEmpty()) {
+            requestedRoundNanos = intervalNanos
+                    + Math.max(requestedRoundNanos, roundStartNanos - (REQUESTED_ROUND_BURST - 1) * intervalNanos);
         }
         startShipments(SHIPMENTS_PER_STEP);
     }

@@ -129,6 +129,7 @@ public final class ShippingLeader {
     /** Called when the root's cut has reached cutIndex. */
     public void handleCut(long cutIndex) {
         receiver.handleCut(cutIndex);
+        shipper.handleCut(cutIndex);
     }
 
     /** Called for each version update, and so several times a second. */
