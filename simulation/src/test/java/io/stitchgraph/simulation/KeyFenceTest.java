@@ -88,6 +88,21 @@ class KeyFenceTest {
         assertThat(script.client.waitForCall(write).isSuccessful()).isTrue();
     }
 
+    @Test
+    void admitsOtherWritesBesideFloodOfFencedOnes() {
+        startCluster();
+        Remover remover = holdSwitch(BRIDGE_SELECTION);
+        for (int count = 0; count < 1000; count++) {
+            var _ = script.sendEdge(0, "ring", "ring0");
+        }
+        script.runFor(Duration.ofMillis(200));
+
+        List<Call<Components>> others = Stream.generate(() -> script.sendEdge(0, "hub", "payer")).limit(100).toList();
+
+        assertThat(others).allMatch(call -> script.client.waitForCall(call).isSuccessful());
+        finishFirstAttempt(remover);
+    }
+
     /** No part is detached: the banned node keeps its label, and the other end is removed. */
     @Test
     void delaysUnbanOfIsolatedNodeAndWriteOfAbsentListedEdge() {

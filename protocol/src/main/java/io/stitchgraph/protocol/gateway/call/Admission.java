@@ -46,6 +46,7 @@ public final class Admission {
     private boolean isSweepScheduled;
     private long sweepNanos;
     private long costInFlight;
+    private long lastCostLimit;
     private long redundantEdgesPerCost = REDUNDANT_EDGES_PER_COST;
 
     /** The cost of an edge in the last resolved writes. It rises at once, and falls slowly. */
@@ -97,6 +98,7 @@ public final class Admission {
         }
         long chargedCost = Math.min(cost, costLimit - costLimit / 4);
         costInFlight += chargedCost;
+        lastCostLimit = costLimit;
         redundantEdgesPerCost = Math.max(REDUNDANT_EDGES_PER_COST, MIN_REDUNDANT_EDGE_LIMIT / costLimit);
         long nowNanos = context.getNanoTime();
         long timeoutNanos = Math.min(timeoutMillis, Integer.MAX_VALUE) * MILLISECOND;
@@ -109,6 +111,11 @@ public final class Admission {
         request.setTimeout(nowNanos, timeoutNanos);
         scheduleSweep(nowNanos, Math.min(timeoutNanos, context.getTimeouts().extendTimeout(SWEEP_NANOS)));
         request.start();
+    }
+
+    /** Returns true if the requests other than that in slot take over half of the limit. */
+    boolean isHalfFullWithout(int slot) {
+        return costInFlight - costs[slot] > lastCostLimit / 2;
     }
 
     /** The limit of writes protects the root's window, which only pairs enter. The cost may exceed its estimate. */

@@ -83,6 +83,11 @@ public abstract class Request<T> {
         return admission == null ? 0 : admission.countRequests();
     }
 
+    /** Returns true if this request has passed an admission, and others take over half of its limit. */
+    protected final boolean isAdmissionHalfFull() {
+        return admission != null && admission.isHalfFullWithout(admissionSlot);
+    }
+
     /** Tells the admission, if this request has passed one, that only pairCount of its edgeCount edges reach the root. */
     protected final void releaseItems(int edgeCount, int pairCount) {
         if (admission != null && !isDone) {

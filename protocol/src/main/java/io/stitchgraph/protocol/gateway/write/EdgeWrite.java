@@ -124,7 +124,7 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
     public boolean handleResolved() {
         Resolution round = getResolution();
         if (round.hasFencedKey()) {
-            FencedKeys.scheduleLookup(services.context(), this, () -> resolveEdges(round.getEdges()));
+            waitForFence(round.getEdges());
             return false;
         }
         if (round.createsBlockedNode()) {
@@ -148,6 +148,15 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
             WriteFence.runIfAdmitted(services, this, this::appendParts);
         }
         return true;
+    }
+
+    /** The writes of a hot fenced key must not fill the admission, which would refuse all others. */
+    private void waitForFence(EdgeList roundEdges) {
+        if (isAdmissionHalfFull()) {
+            fail(ErrorCode.RESOURCE_EXHAUSTED, "a removal is about to change a node of this write, and server %d has too many writes in flight to let it wait".formatted(services.context().serverId()));
+        } else {
+            FencedKeys.scheduleLookup(services.context(), this, () -> resolveEdges(roundEdges));
+        }
     }
 
     private void appendParts() {
