@@ -43,6 +43,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Finding hubs without a scan or a counter](hubs.md)
 - [The removal operation](removal-operation.md)
 - [How long a switch may pause the writes](switch-pause.md)
+- [Fencing keys instead of pausing the cluster](key-fence.md)
 - [Retention: a base in the shard's log](retention.md)
 - [The times of versions](version-times.md)
 - [Deleting by served time](served-time.md)

@@ -13,7 +13,7 @@ longer, every pause was in vain, and the operation never ended. A round trip of 
 | Raise the root's bound | A coordinator that crashes would leave writes paused for that long, and a root of 0.6.0 would ignore it. |
 | Renew a pause of 2 s for as long as the measured round needs | Chosen. It needs no new message, so it works before an upgrade is finalized. |
 | Let aborted pauses alone raise the timeout | Rejected on paper. A round that the pause itself blocks, as a lost report once did, always ends just after the timeout, so the pauses would grow to 30 s. Aborts raise the bound only to 4 s. |
-| Fence the changed keys instead of the cluster | Not built. It is the only option that takes the round out of other payments' latency. |
+| Fence the changed keys instead of the cluster | [Built later](key-fence.md) for the local planner. It is the only option that takes the round out of other payments' latency. |
 
 ## What a pause costs
 
@@ -51,7 +51,7 @@ The full planner adds seven barriers to that. A load needs no shipping, but has 
 with records takes two round trips, because each worker waits for its replies and then reports to the coordinator.
 
 I did not find out why the local round at 400 ms took twice as many round trips. Shipping has fixed timeouts of 500 ms and 2 s, which a shipment then exceeds.
-At 500 ms the reads of edges are refused, so attempts end and the removal did not finish in 200 s (`SlowSwitchTest.removesEdgeAtRoundTripOf500Millis`).
+At 500 ms the reads of edges were refused, so attempts ended and the removal did not finish in 200 s. The planner [now repeats them](bugs/removal-never-ends-at-500-ms.md).
 More servers add to the slowest step: at 260 ms the local pause took 3.8 s on 6 servers, and 5.8 s on 12.
 
 So a local round cannot fit in 2 s above about 150 ms while it reads the paused version's edges from their destinations. Reading the few

@@ -97,7 +97,9 @@ class KeyFenceTest {
         }
         script.runFor(Duration.ofMillis(200));
 
-        List<Call<Components>> others = Stream.generate(() -> script.sendEdge(0, "hub", "payer")).limit(100).toList();
+        List<Call<Components>> others = Stream.generate(() -> script.sendEdge(0, "hub", "payer"))
+                .limit(100)
+                .toList();
 
         assertThat(others).allMatch(call -> script.client.waitForCall(call).isSuccessful());
         finishFirstAttempt(remover);
@@ -112,7 +114,8 @@ class KeyFenceTest {
         removals.writeEdges(List.of(pair));
         removals.writeBan("banned", true);
         removals.dropCalls(call -> call instanceof StageRequest.AnySwitch);
-        Remover remover = removals.startRemoval(Selection.selectEdges(List.of(pair, absent)), /* removesIsolatedNodes= */ true);
+        Remover remover =
+                removals.startRemoval(Selection.selectEdges(List.of(pair, absent)), /* removesIsolatedNodes= */ true);
         removals.waitForDrop();
 
         List<Call<?>> fenced = List.of(

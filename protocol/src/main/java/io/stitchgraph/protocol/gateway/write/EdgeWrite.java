@@ -153,7 +153,10 @@ final class EdgeWrite extends Request<Components> implements Resolution.Owner, A
     /** The writes of a hot fenced key must not fill the admission, which would refuse all others. */
     private void waitForFence(EdgeList roundEdges) {
         if (isAdmissionHalfFull()) {
-            fail(ErrorCode.RESOURCE_EXHAUSTED, "a removal is about to change a node of this write, and server %d has too many writes in flight to let it wait".formatted(services.context().serverId()));
+            fail(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    "a removal is about to change a node of this write, and server %d has too many writes in flight to let it wait"
+                            .formatted(services.context().serverId()));
         } else {
             FencedKeys.scheduleLookup(services.context(), this, () -> resolveEdges(roundEdges));
         }
