@@ -1,6 +1,7 @@
 package io.stitchgraph.simulation;
 
 import io.stitchgraph.platform.Knobs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -12,7 +13,7 @@ final class SeedKnobs implements Knobs {
     private final double probability;
     private final Map<String, Integer> valuesByName = new TreeMap<>();
     private final Map<String, Integer> loweredValuesByName = new TreeMap<>();
-    private List<String> minimizedNames = List.of();
+    private final List<String> minimizedNames = new ArrayList<>();
 
     /** @param probability the chance of each knob to be lowered */
     SeedKnobs(long seed, double probability) {
@@ -22,7 +23,7 @@ final class SeedKnobs implements Knobs {
 
     /** Gives the knobs with names their lowest values. None may have been read. */
     void minimizeKnobs(List<String> names) {
-        minimizedNames = names;
+        minimizedNames.addAll(names);
     }
 
     @Override

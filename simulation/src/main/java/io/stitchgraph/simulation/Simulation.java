@@ -99,6 +99,7 @@ final class Simulation {
                 hasExtensions && Draws.drawChance(knobRandom, KNOBS_PROBABILITY) ? knobRandom.nextDouble(0.1, 0.7) : 0);
         if (hasExtensions && Math.floorMod(config.settings().hashSeed() >> 16, 3) > 0) {
             knobs.minimizeKnobs(BanPathWorkload.PRUNING_KNOBS);
+            knobs.minimizeKnobs(List.of("ballPeriodMillis")); // Or the first search would select the degree for good.
         }
         cluster.setKnobs(knobs);
         client = new RecordingClient(cluster);

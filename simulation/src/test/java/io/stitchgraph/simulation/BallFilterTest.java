@@ -63,6 +63,21 @@ final class BallFilterTest {
         assertThat(checkPruned(List.of(), STALE)).containsExactly("center", "center7", "c");
     }
 
+    /** The component's count of bans is that of the filter's version. */
+    @Test
+    void findsBanThatReplacesAnotherWhileBuilderIsPaused() {
+        writePath("center7", "c", "late");
+        buildFilter();
+        graph.script.getServer(BUILDER_ID).pause();
+
+        graph.writeBan("banned", false);
+        graph.writeBan("late", true);
+
+        assertThat(check(0, List.of(), MAX_DEGREE, new ReadMode.Stale(30_000)))
+                .containsExactly("center", "center7", "c", "late");
+        graph.script.getServer(BUILDER_ID).resume();
+    }
+
     @Test
     void findsPathsOfNewAndOwnEdges() {
         buildFilter();

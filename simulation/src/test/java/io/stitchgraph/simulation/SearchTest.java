@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripts for searches. Each ends with the oracle, which compares every answer with its own breadth-first search. */
 final class SearchTest {
@@ -296,6 +298,29 @@ final class SearchTest {
         }
 
         assertThat(calls).allMatch(call -> getAnswer(call).edgeStamp().lagMillis() > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void forgetsOnlyHubsThatRemovalReduces(boolean removesNode) {
+        writePath("link", "start", "hub", "banned");
+        writePath("link", "hub", "leaf");
+        writePath("link", "other", "other-hub", "banned");
+        writePath("link", "other-hub", "other-leaf");
+        banNode("banned");
+        for (String start : List.of("start", "other", "start", "other")) {
+            assertThat(findNodes(createSearch(start, null, 4, 2))).isEmpty();
+        }
+
+        waitForRemoval(
+                removesNode
+                        ? Remover.Selection.selectNodes(List.of("leaf"), /* blocks= */ false)
+                        : Remover.Selection.selectEdges(List.of(new TextEdge("hub", "leaf", "link"))));
+        script.runFor(Duration.ofMillis(200));
+
+        assertThat(findNodes(createSearch("start", null, 4, 2))).hasSize(3);
+        assertThat(findNodes(createSearch("other", null, 4, 2))).isEmpty();
+        assertThat(script.getCounter("hub_cache_hits")).isEqualTo(3);
     }
 
     @Test

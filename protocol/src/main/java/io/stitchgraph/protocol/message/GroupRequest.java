@@ -158,7 +158,12 @@ public sealed interface GroupRequest extends Message
             /** At least the edges of {@link Scan#getAfterVersion} that a removal has taken since, except with their nodes. */
             REMOVED_EDGES,
             /** The keys of ALL_NODES that the {@code BlockProbe} in position accepts. It needs cluster version 7. */
-            PROBED_NODES
+            PROBED_NODES,
+            /**
+             * The rules of the removal at version. There is no item unless it is the only one after {@link
+             * Scan#getAfterVersion}, and lists at most limit edges and nodes. It needs cluster version 7.
+             */
+            REMOVAL_LISTS
         }
 
         /** Returns a position of NEIGHBORS. */
@@ -169,7 +174,7 @@ public sealed interface GroupRequest extends Message
         /** Returns the version after which the items of an export's section begin, which label holds, or 0. */
         public long getAfterVersion() {
             return switch (kind) {
-                case NOTED_BAN_CHANGES, ALL_EDGES, ALL_NODES, BARE_NODES, REMOVED_NODES, REMOVED_EDGES, PROBED_NODES ->
+                case NOTED_BAN_CHANGES, ALL_EDGES, ALL_NODES, BARE_NODES, REMOVED_NODES, REMOVED_EDGES, PROBED_NODES, REMOVAL_LISTS ->
                     label;
                 default -> 0;
             };

@@ -1,5 +1,6 @@
 package io.stitchgraph.storage.edge;
 
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.List;
@@ -8,6 +9,18 @@ import java.util.List;
 public record Removal(long version, List<RemovalRule> rules) {
     public static Removal decode(ByteReader reader) {
         return new Removal(reader.readVarint(), reader.readList(RemovalRule::decode));
+    }
+
+    /** Returns the number of edges and keys in the rules. */
+    public long countListedItems() {
+        return rules.stream()
+                .mapToLong(rule -> switch (rule) {
+                    case RemovalRule.Edges(List<Edge> edges) -> edges.size();
+                    case RemovalRule.Nodes(List<byte[]> keys) -> keys.size();
+                    case RemovalRule.LoadExclusion(List<byte[]> keys) -> keys.size();
+                    default -> 0;
+                })
+                .sum();
     }
 
     public void encode(ByteWriter writer) {

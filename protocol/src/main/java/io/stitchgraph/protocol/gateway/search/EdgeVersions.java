@@ -81,10 +81,6 @@ final class EdgeVersions {
         updateConfirmations();
     }
 
-    long getLastRemovalVersion() {
-        return lastRemovalVersion;
-    }
-
     boolean isShipped(long version) {
         return version <= shippedVersion;
     }

@@ -43,7 +43,7 @@ public final class Searches {
                 new NeighborhoodReads(context, gateway.dispatcher(), edgeVersions, readWindow),
                 edgeVersions,
                 new BallView(gateway, host::addBallDemands),
-                new HubCache(edgeVersions, budget.getSearchCacheBytes() / context.gatewayCount()),
+                new HubCache(gateway, edgeVersions, budget.getSearchCacheBytes() / context.gatewayCount()),
                 readWindow,
                 longSearches,
                 new SearchMemory(context, searchBytes, longSearches::markOverloaded));
@@ -54,7 +54,7 @@ public final class Searches {
     public void handleVersionUpdate(StreamMessage.VersionUpdate update) {
         services.edgeVersions().handleVersionUpdate(update);
         services.balls().handleVersionUpdate(update);
-        services.hubs().clearAfterRemoval();
+        services.hubs().handleMarkers(update.shipping().markers());
     }
 
     public void setBall(@Nullable Ball ball) {

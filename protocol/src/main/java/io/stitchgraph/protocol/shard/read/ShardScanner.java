@@ -33,6 +33,8 @@ import io.stitchgraph.storage.edge.CachedNeighborhoods;
 import io.stitchgraph.storage.edge.EdgeStore;
 import io.stitchgraph.storage.edge.ReadCallback;
 import io.stitchgraph.storage.edge.ReadPriority;
+import io.stitchgraph.storage.edge.Removal;
+import io.stitchgraph.storage.edge.RemovalRule;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -94,6 +96,7 @@ public final class ShardScanner {
                 || scan.kind() == GroupRequest.Scan.Kind.BARE_NODES
                 || scan.kind() == GroupRequest.Scan.Kind.REMOVED_NODES
                 || scan.kind() == GroupRequest.Scan.Kind.REMOVED_EDGES
+                || scan.kind() == GroupRequest.Scan.Kind.REMOVAL_LISTS
                 || scan.kind() == GroupRequest.Scan.Kind.NEIGHBORS
                 || scan.kind() == GroupRequest.Scan.Kind.HUBS;
         runWhenReadable(caller, scan.version(), readsEdges, () -> runScan(caller, scan));
@@ -342,6 +345,14 @@ public final class ShardScanner {
                 : null;
     }
 
+    private List<RemovalRule> listRemovalRules(GroupRequest.Scan scan) {
+        List<Removal> removals = log.getEdgeStore().listRemovals(scan.getAfterVersion(), scan.version());
+        boolean isListed = removals.size() == 1
+                && removals.getFirst().version() == scan.version()
+                && removals.getFirst().countListedItems() <= scan.limit();
+        return isListed ? removals.getFirst().rules() : List.of();
+    }
+
     private void scanExportOrEdges(Caller caller, GroupRequest.Scan scan) {
         LabelIndex index = follower.getLabels().getIndex(scan.version());
         try {
@@ -393,6 +404,7 @@ public final class ShardScanner {
                                                     edges,
                                                     (removed, writer) ->
                                                             removed.edge().encode(writer))));
+                case REMOVAL_LISTS -> sendSlice(caller, new Slice<>(listRemovalRules(scan), null), RemovalRule::encode);
                 case NODE_BAN_CHANGES ->
                     BanChangeScan.readHistory(
                             index,
