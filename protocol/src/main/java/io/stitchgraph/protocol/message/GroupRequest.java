@@ -174,8 +174,14 @@ public sealed interface GroupRequest extends Message
         /** Returns the version after which the items of an export's section begin, which label holds, or 0. */
         public long getAfterVersion() {
             return switch (kind) {
-                case NOTED_BAN_CHANGES, ALL_EDGES, ALL_NODES, BARE_NODES, REMOVED_NODES, REMOVED_EDGES, PROBED_NODES, REMOVAL_LISTS ->
-                    label;
+                case NOTED_BAN_CHANGES,
+                        ALL_EDGES,
+                        ALL_NODES,
+                        BARE_NODES,
+                        REMOVED_NODES,
+                        REMOVED_EDGES,
+                        PROBED_NODES,
+                        REMOVAL_LISTS -> label;
                 default -> 0;
             };
         }
