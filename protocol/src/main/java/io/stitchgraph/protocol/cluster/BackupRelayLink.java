@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackupRelayLink {
     /** The relay lags if it has not delivered a version that this server has known for this long. */
-    private static final long MAX_LAG_NANOS = 3 * MILLISECOND;
+    private static final int MAX_LAG_MICROS = 3000;
 
     private static final long RENEW_NANOS = 400 * MILLISECOND;
     private static final int MAX_PENDING_REPORT_COUNT = 64;
 
     private final ServerContext context;
     private final CoalescingTask lagTask;
+    private final long maxLagNanos;
 
     /** The reports that have no assignment yet, in the order in which they were sent. */
     private final ArrayDeque<RootCommand.Report> pendingReports = new ArrayDeque<>();
@@ -53,6 +54,7 @@ final class BackupRelayLink {
     BackupRelayLink(ServerContext context) {
         this.context = context;
         lagTask = new CoalescingTask(context, this::hedgeIfLagging);
+        maxLagNanos = 1000L * context.getKnob("relayLagMicros", 1, MAX_LAG_MICROS);
         hedgeEndNanos = context.getNanoTime();
     }
 
@@ -127,7 +129,7 @@ final class BackupRelayLink {
     void checkLag() {
         if (awaitedVersion == 0 && backupId != null && context.view().getLatestVersion() > relayVersion) {
             awaitedVersion = context.view().getLatestVersion();
-            lagTask.runWithin(context.getTimeouts().extendTimeout(MAX_LAG_NANOS));
+            lagTask.runWithin(context.getTimeouts().extendTimeout(maxLagNanos));
         }
     }
 
