@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Dispatcher implements GroupCaller {
 
+    /** A lookup without a budget checks this often for one, and for its deadline. */
+    private static final long BUDGET_POLL_NANOS = 20 * MILLISECOND;
+
     private static final class Pending {
         final CallRequest request;
         final Call call;
@@ -55,6 +58,9 @@ public final class Dispatcher implements GroupCaller {
         int payloadTargetId = Replica.NO_LEADER;
         /** The attemptCount before that attempt. */
         int payloadAttemptCount;
+        /** False once the target of the last attempt has refused it or has disconnected. */
+        boolean isAwaitingTarget;
+
         /** True once an attempt has gone to another server than the first. */
         boolean wasDisrupted;
         /** The replica that has last reported progress. */
@@ -84,6 +90,7 @@ public final class Dispatcher implements GroupCaller {
     private final Long2ObjectLinkedOpenHashMap<Pending> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Long> unavailableNanos = new Int2ObjectOpenHashMap<>();
     private final HedgePolicy hedges = new HedgePolicy();
+    private final HedgeBudget hedgeBudget;
     private final ReplicaSelector selector;
     private final CoalescingTask retryTask;
     private final ResponseWindow bulkWindow;
@@ -93,6 +100,7 @@ public final class Dispatcher implements GroupCaller {
 
     public Dispatcher(ServerContext context) {
         this.context = context;
+        hedgeBudget = new HedgeBudget(context.settings().shardCount());
         selector = new ReplicaSelector(context);
         retryTask = new CoalescingTask(context, this::retryDueCalls);
         bulkWindow = new ResponseWindow(context, this, Long.MAX_VALUE);
@@ -108,6 +116,9 @@ public final class Dispatcher implements GroupCaller {
         var pending = new Pending(
                 new CallRequest(context.createCallId(nextCallNumber++), groupId, groupRequest), call, nowNanos);
         pendingCalls.put(pending.request.callId(), pending);
+        if (HedgePolicy.isPointRead(groupRequest)) {
+            hedgeBudget.recordLookup(groupId);
+        }
         sendAttempt(
                 pending,
                 pending.isForLeader ? context.view().getLeader(groupId) : selector.chooseFirstReplica(groupId));
@@ -265,6 +276,7 @@ public final class Dispatcher implements GroupCaller {
         if (senderId != pending.targetId) {
             return;
         }
+        pending.isAwaitingTarget = false;
         if (nextId != Replica.NO_LEADER
                 && nextId != senderId
                 && !pending.call.isAbandoned()
@@ -299,6 +311,7 @@ public final class Dispatcher implements GroupCaller {
     private void sendAttempt(Pending pending, int targetId, boolean isProbe) {
         pending.wasDisrupted |= pending.attemptCount > 0 && targetId != pending.targetId;
         pending.targetId = targetId;
+        pending.isAwaitingTarget = true;
         CallRequest request = pending.request;
         if (isProbe) {
             request =
@@ -336,6 +349,7 @@ public final class Dispatcher implements GroupCaller {
     private void retryNow(Predicate<Pending> filter) {
         for (Pending pending : pendingCalls.values()) {
             if (filter.test(pending)) {
+                pending.isAwaitingTarget = false;
                 scheduleRetry(pending, 0);
             }
         }
@@ -390,9 +404,25 @@ public final class Dispatcher implements GroupCaller {
                     pending,
                     isLeaderSilent ? hosts.get(context.platform().random().nextInt(hosts.size())) : leaderId);
         } else {
-            context.addCount(Counter.HEDGED_LOOKUPS, 1);
-            sendAttempt(pending, findNextHost(pending));
+            long delayNanos = wasUnavailable ? 0 : acquireHedge(pending, nowNanos);
+            if (delayNanos > 0) {
+                scheduleRetry(pending, Math.min(delayNanos, BUDGET_POLL_NANOS));
+            } else {
+                context.addCount(Counter.HEDGED_LOOKUPS, 1);
+                sendAttempt(pending, findNextHost(pending));
+            }
         }
+    }
+
+    /** Returns how long the next attempt of a read must wait. One that follows a refusal or a disconnect is no hedge. */
+    private long acquireHedge(Pending pending, long nowNanos) {
+        // In a smaller cluster, the attempts of many lookups share a frame.
+        return pending.isAwaitingTarget
+                        && HedgePolicy.isPointRead(pending.request.groupRequest())
+                        && context.view().hasDedicatedRelays()
+                ? hedgeBudget.acquireAttempt(
+                        pending.request.groupId(), pending.attemptCount, nowNanos - pending.startNanos)
+                : 0;
     }
 
     private void failCall(Pending pending, ErrorCode code, String message) {

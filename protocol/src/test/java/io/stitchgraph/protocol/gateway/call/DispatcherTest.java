@@ -59,6 +59,28 @@ final class DispatcherTest {
     }
 
     @Test
+    void limitsTheHedgesOfASlowShardInALargeClusterAndStillFailsAfterTwoSeconds() {
+        var relay = new RecordingServer(0, 100, 49, 100);
+        var relayDispatcher = new Dispatcher(relay.context);
+        for (int count = 0; count < 50; count++) {
+            relay.runTask(() -> relayDispatcher.callGroup(0, LOOKUP, () -> false, results::add));
+            relay.runForMillis(1);
+        }
+        assertThat(relay.takeReceiverIds(CallRequest.class)).hasSizeBetween(51, 50 + 10 + 3);
+
+        relay.runTask(() -> relayDispatcher.callGroup(1, LOOKUP, () -> false, _ -> {}));
+        relay.runForMillis(4);
+        assertThat(relay.takeMessages(CallRequest.class))
+                .filteredOn(sent -> sent.message().groupId() == 1)
+                .hasSize(2);
+
+        relay.runForMillis(1900);
+        assertThat(results).isEmpty();
+        relay.runForMillis(130);
+        assertThat(results).hasSize(50).containsOnlyNulls();
+    }
+
+    @Test
     void asksAnAvoidedReplicaOnlyAfterTheOthers() {
         int avoidedId = server.context.view().getNearestHost(0);
         server.avoidServers(avoidedId);
