@@ -141,7 +141,7 @@ public final class BallTable {
 
     /** Returns the offset of the first entry with at least remainder. Remainders are uniform, so it is near its interpolation. */
     private static int findOffset(byte[] bucket, int remainder) {
-        int offset = ENTRY_BYTES * (int) ((long) remainder * (bucket.length / ENTRY_BYTES) >>> REMAINDER_BITS);
+        int offset = ENTRY_BYTES * (int) (((long) remainder * (bucket.length / ENTRY_BYTES)) >>> REMAINDER_BITS);
         while (offset > 0 && readEntry(bucket, offset - ENTRY_BYTES) >>> CODE_BITS >= remainder) {
             offset -= ENTRY_BYTES;
         }
