@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol;
 
+import io.stitchgraph.protocol.api.ClusterVersionRange;
+import io.stitchgraph.protocol.upgrade.MinVersionStore;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Membership;
@@ -74,6 +76,9 @@ final class LocalReplicas implements LocalData {
     /** The names in the history directory at the start. A power loss can leave a history whose log is deleted. */
     private final Set<String> initialHistoryNames;
 
+    /** The directory's version, unlike the cluster's, is known at the start. No release that lacks it can connect. */
+    private final boolean comparesHistories;
+
     private @Nullable RootReplica root;
     /** The placement that was last passed to the worker. */
     private Placement newestPlacement;
@@ -100,6 +105,7 @@ final class LocalReplicas implements LocalData {
         this.rootLink = rootLink;
         this.groupCaller = groupCaller;
         Directory dataDirectory = context.platform().dataDirectory();
+        comparesHistories = new MinVersionStore(dataDirectory).openRange(ClusterVersionRange.SUPPORTED).min() >= ClusterVersionRange.RELEASE_070;
         dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
         scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
         historyDirectory = dataDirectory.openDirectory(HISTORY_DIRECTORY);
@@ -363,6 +369,7 @@ final class LocalReplicas implements LocalData {
                             history,
                             getHistoryWorker(groupId),
                             getScrubber(),
+                            comparesHistories,
                             () -> restartReplica(groupId),
                             () -> restartEmpty(groupId),
                             shards::get,

@@ -132,7 +132,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 () -> replicas.getShards().values().forEach(ShardReplica::recordChanges),
                 gatewayLoops::publishBall);
         migration = new Migration(context, replicas, gateway.getOperations());
-        upgrade = new RollingUpgrade(context, rootLink);
+        upgrade = new RollingUpgrade(context, rootLink, host);
         recoveryEpochsFilter = new RecoveryEpochsFilter(context, replicas);
         messenger.setFilter(recoveryEpochsFilter);
         catchUpBarrier = new CatchUpBarrier(context, replicas.getShards().values());

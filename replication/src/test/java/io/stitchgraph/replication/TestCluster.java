@@ -305,6 +305,7 @@ public final class TestCluster {
                     serverId,
                     !foundedServerIds.contains(serverId),
                     checkpointBytes);
+            host.enableChecksums();
             foundedServerIds.add(serverId);
             IntStream.range(0, getGroupCount()).forEach(this::startReplica);
             processes.put(serverId, this);

@@ -1,5 +1,7 @@
 package io.stitchgraph.simulation;
 
+import java.util.function.Consumer;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static io.stitchgraph.simulation.RestoredDisksTest.copyDisks;
 import static io.stitchgraph.simulation.RestoredDisksTest.restoreDisks;
@@ -145,10 +147,6 @@ class AbandonedUpgradeTest {
 
     /** Both histories begin with the same elections, so equal positions of their logs differ only in content. */
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value =
-                    "After a rollback of every disk with its marker, both histories have the same stamp and the same terms")
     void servesNothingFromAbandonedDirectoryWithSameTerms() {
         // Whether the positions are equal depends on the order of events.
         for (int seed = 1; seed <= 8; seed++) {
@@ -161,6 +159,66 @@ class AbandonedUpgradeTest {
 
             readAbsentNode(lostKey);
         }
+    }
+
+    /** From 400 writes up, the longer history's checkpoints have replaced the entries at which the shorter one ends. */
+    @ParameterizedTest
+    @CsvSource({"6, 6", "4, 12", "12, 4", "3, 400", "400, 3"})
+    void isolatesAbandonedDirectory(int abandonedCount, int keptCount) {
+        for (int seed = 1; seed <= 4; seed++) {
+            script = new ScriptedCluster(seed, 3, 1);
+            List<String> keptKeys = createKeys("new", keptCount);
+            abandonWritesWithSameTerms(createKeys("lost", abandonedCount), () -> writeEdges(keptKeys))
+                    .run();
+            if (seed % 2 == 0) {
+                INTACT_IDS.forEach(id -> script.getServer(id).crash());
+            }
+            FOUNDER_IDS.forEach(script.cluster::startServer);
+            for (int readIndex = 0; readIndex < 20; readIndex++) {
+                script.runFor(Duration.ofMillis(readIndex * 10L));
+                readAbsentNode("lost0");
+            }
+            script.runFor(Duration.ofSeconds(10));
+
+            assertThat(script.cluster.findStatus(ABANDONED_ID).orElseThrow().ready())
+                    .isFalse();
+            for (int serverId : INTACT_IDS) {
+                assertThat(script.readNode(serverId, "target").size()).isEqualTo(keptCount + 2);
+                assertThat(script.readNode(serverId, keptKeys.getLast()).componentId())
+                        .isNotNull();
+            }
+            script.writeEdge(0, "a", "b");
+        }
+    }
+
+    /** The edges join nothing new, so both histories have the same labels, and only their logs differ. */
+    @Test
+    void isolatesAbandonedDirectoryWithSameLabels() {
+        script = new ScriptedCluster(1, 3, 1);
+        writeEdges(List.of("a", "b", "c"));
+        Consumer<String> linkToA = key -> {
+            var client = new RecordingClient(script.cluster);
+            client.retryCall(() ->
+                    client.writeEdges(0, List.of(new TextEdge("a", key, "link")), List.of(), DEFAULT_TIMEOUT_MILLIS));
+        };
+        abandonHistory(
+                        () -> {
+                            restartFounders();
+                            linkToA.accept("b");
+                        },
+                        () -> linkToA.accept("c"))
+                .run();
+        script.cluster.startServer(ABANDONED_ID);
+        script.runFor(Duration.ofSeconds(10));
+
+        assertThat(script.cluster.findStatus(ABANDONED_ID).orElseThrow().replicas())
+                .filteredOn(replica -> replica.groupId() == 0)
+                .singleElement()
+                .satisfies(replica -> assertThat(replica.waitReason()).startsWith("diverged"));
+    }
+
+    private static List<String> createKeys(String prefix, int keyCount) {
+        return IntStream.range(0, keyCount).mapToObj(index -> prefix + index).toList();
     }
 
     @Test

@@ -33,6 +33,34 @@ public sealed interface ReplicaMessage extends Message {
         }
     }
 
+    /** Asks for the checksum of the receiver's delta history up to version, or up to its own if that is lower. */
+    record ChecksumQuery(int shardId, long version) implements ReplicaMessage {
+        static ChecksumQuery decode(ByteReader reader) {
+            return new ChecksumQuery(reader.readVarint32(), reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeVarint(version);
+        }
+    }
+
+    /** The answer to {@link ChecksumQuery}. checksum is null if a gap or a retention hides it. */
+    record ChecksumAnswer(int shardId, long version, @Nullable Long checksum) implements ReplicaMessage {
+        static ChecksumAnswer decode(ByteReader reader) {
+            return new ChecksumAnswer(
+                    reader.readVarint32(), reader.readVarint(), reader.readBoolean() ? reader.readLong() : null);
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeVarint(version).writeBoolean(checksum != null);
+            if (checksum != null) {
+                writer.writeLong(checksum);
+            }
+        }
+    }
+
     /** The answer to {@link FetchDeltas}. update is null if the sender does not have the deltas. */
     record FetchedDeltas(int shardId, @Nullable ShardUpdate update) implements ReplicaMessage {
         static FetchedDeltas decode(ByteReader reader) {

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.shard;
 
+import io.stitchgraph.protocol.shard.recovery.HistoryComparison;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.label.LabelIndex;
@@ -90,6 +91,7 @@ public final class ShardReplica implements StateMachine {
     private final ShardScanner scanner;
     private final RankingScanner rankingScanner;
     private final WitnessClient witnessClient;
+    private final HistoryComparison comparison;
     private final LabelLoadRetry loadRetry;
     private final ShardRetention retention;
     private final CoalescingTask progressTask;
@@ -111,6 +113,7 @@ public final class ShardReplica implements StateMachine {
             Supplier<Directory> historyDirectory,
             Executor historyWorker,
             Scrubber scrubber,
+            boolean comparesHistory,
             Runnable restartReplica,
             Runnable restartEmpty,
             IntFunction<@Nullable ShardReplica> localShards,
@@ -128,6 +131,7 @@ public final class ShardReplica implements StateMachine {
                 historyWorker,
                 scrubber,
                 log.getStages().getChunks(),
+                comparesHistory ? this::startComparison : () -> {},
                 this::handleStageProgress);
         this.scrubber = scrubber;
         scrubber.addTarget(log.getStages().getChunks());
@@ -143,6 +147,7 @@ public final class ShardReplica implements StateMachine {
                 context, shardId, reader, follower, log, barrier, banBarrier, this::findSalvageSnapshot);
         rankingScanner = new RankingScanner(context, reader, follower);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
+        comparison = new HistoryComparison(context, shardId, replica, follower);
         loadRetry = new LabelLoadRetry(context, shardId, follower, restartReplica);
         retention = new ShardRetention(context, log, follower, this::requestStoredEdges);
         progressTask = new CoalescingTask(context, this::sendProgress);
@@ -230,6 +235,9 @@ public final class ShardReplica implements StateMachine {
         if (follower.getLabels().hasIncompleteLoad()) {
             return "damaged: a file of its labels had a read error at the start; fetching them from a peer, or reading it again";
         }
+        if (follower.getGuard().getComparisonWait() != null) {
+            return follower.getGuard().getComparisonWait();
+        }
         // A full disk cannot store the deltas. The root keeps them meanwhile, and reads are served from memory.
         boolean lacksOnlyCapacity = context.view().getExhaustion() != null && !follower.isBehind();
         return follower.isCaughtUp() || lacksOnlyCapacity
@@ -288,6 +296,7 @@ public final class ShardReplica implements StateMachine {
         progressTask.close();
         rankingScanner.close();
         witnessClient.close();
+        comparison.close();
         follower.close();
         scrubber.removeTarget(log.getStages().getChunks());
         log.close();
@@ -369,6 +378,8 @@ public final class ShardReplica implements StateMachine {
                                 fetch.afterVersion(),
                                 update -> context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, update)));
             case ReplicaMessage.FetchedDeltas fetched -> follower.handleFetchedUpdate(senderId, fetched.update());
+            case ReplicaMessage.ChecksumQuery query -> comparison.handleQuery(senderId, query);
+            case ReplicaMessage.ChecksumAnswer answer -> comparison.handleAnswer(senderId, answer);
             case ReplicaMessage.CorrectedHashes hashes ->
                 follower.getLabels().getCorrection().handleHashes(hashes);
             case ReplicaMessage.StageProgress progress -> {
@@ -530,7 +541,11 @@ public final class ShardReplica implements StateMachine {
     }
 
     private boolean canServeDeltas() {
-        return replica.isInGroupHistory() && hasLoadedLabels();
+        return replica.isInGroupHistory() && hasLoadedLabels() && follower.getGuard().getComparisonWait() == null;
+    }
+
+    private void startComparison() {
+        comparison.start();
     }
 
     private void runAsLeader(Caller caller, Consumer<ShardLeader> task) {

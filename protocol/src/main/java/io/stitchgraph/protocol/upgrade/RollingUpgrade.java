@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.upgrade;
 
+import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
@@ -19,14 +20,16 @@ public final class RollingUpgrade {
 
     private final ServerContext context;
     private final RootLink rootLink;
+    private final ReplicationHost host;
     private final MinVersionStore store;
     private final Executor worker;
     private final Map<Long, Finalization> finalizations = new HashMap<>();
     private ClusterVersionRange range;
 
     /** Blocks. */
-    public RollingUpgrade(ServerContext context, RootLink rootLink) {
+    public RollingUpgrade(ServerContext context, RootLink rootLink, ReplicationHost host) {
         this.context = context;
+        this.host = host;
         this.rootLink = rootLink;
         store = new MinVersionStore(context.platform().dataDirectory());
         worker = context.platform().loop().createWorker(EventLoop.WorkerKind.SYNC);
@@ -66,6 +69,9 @@ public final class RollingUpgrade {
     private void handleClusterVersion(int clusterVersion) {
         ClusterVersionRange.requireSupport(clusterVersion);
         raiseMinVersion(clusterVersion, () -> {});
+        if (clusterVersion >= ClusterVersionRange.RELEASE_070) {
+            host.enableChecksums();
+        }
     }
 
     /** Runs onDone once minVersion is durable, or at once if it is not above the range's lower end or not in the range. */

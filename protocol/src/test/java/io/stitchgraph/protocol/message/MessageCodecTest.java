@@ -221,6 +221,8 @@ class MessageCodecTest {
                             true),
                     true,
                     List.of(12)),
+            new ReplicaMessage.ChecksumQuery(1, 7),
+            new ReplicaMessage.ChecksumAnswer(1, 7, -5L),
             new ReplicaMessage.CorrectedHashes(1, List.of(-5L, 7L)),
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),

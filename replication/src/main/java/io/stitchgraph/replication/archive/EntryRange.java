@@ -51,11 +51,10 @@ record EntryRange(LogPosition previous, List<Entry> entries, long byteCount) {
     /** Returns the part of this range that follows index. */
     EntryRange skipThrough(long index) {
         int skippedCount = (int) Math.max(0, index - previous.index());
-        return skippedCount == 0
-                ? this
-                : new EntryRange(
-                        new LogPosition(entries.get(skippedCount - 1).term(), index),
-                        entries.subList(skippedCount, entries.size()),
-                        byteCount);
+        LogPosition position = previous;
+        for (Entry entry : entries.subList(0, skippedCount)) {
+            position = entry.computePosition(position);
+        }
+        return new EntryRange(position, entries.subList(skippedCount, entries.size()), byteCount);
     }
 }

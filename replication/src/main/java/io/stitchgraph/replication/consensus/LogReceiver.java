@@ -35,7 +35,7 @@ public final class LogReceiver {
     }
 
     /**
-     * Returns whether a leader lacks an entry that is committed here. That takes a forced verification, a witness
+     * Returns whether a leader lacks an entry that is committed here, or has another with the same term and index. That takes a forced verification, a witness
      * or more lost disks than the group tolerates. This replica may hold the only copy, so it discards nothing.
      */
     public boolean hasDiverged() {
@@ -44,7 +44,7 @@ public final class LogReceiver {
 
     /** Handles a request from the leader of the current term. */
     public void handleRequest(int leaderId, AppendRequest request) {
-        if (request.kind() == AppendKind.DIVERGED || replacesCommittedEntry(request)) {
+        if (request.kind() == AppendKind.DIVERGED || replacesCommittedEntry(request) || log.hasOtherContent(request.previous(), request.entries())) {
             divergedTerm = request.term();
         } else if (request.term() > divergedTerm
                 && request.previous().index() >= log.getCommitIndex()

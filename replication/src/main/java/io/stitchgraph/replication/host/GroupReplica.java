@@ -1,5 +1,6 @@
 package io.stitchgraph.replication.host;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.replication.ElectionHints;
@@ -63,6 +64,7 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     /** Takes the longest delay until the next tick. */
     private final LongConsumer requestTick;
 
+    private final BooleanSupplier usesChecksums;
     private final RaftCore core;
     private final DiskVerifier verifier;
     private final StateMachineDriver driver;
@@ -85,7 +87,9 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
             ArchiveStore archives,
             GroupLog log,
             StateMachine machine,
-            LongConsumer requestTick) {
+            LongConsumer requestTick,
+            BooleanSupplier usesChecksums) {
+        this.usesChecksums = usesChecksums;
         context = new GroupContext(services, log, this::runStep);
         this.log = log;
         this.requestTick = requestTick;
@@ -127,11 +131,18 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
             throw new IllegalArgumentException(
                     "entry has length=%d, above %d".formatted(entry.length, MAX_ENTRY_BYTES));
         }
-        if (!canAppendEntry() || !core.appendEntry(new Entry(log.getTerm(), entry, null))) {
+        if (!canAppendEntry() || !core.appendEntry(new Entry(log.getTerm(), entry, null, createChecksumSeed()))) {
             return NOT_APPENDED;
         }
         context.scheduleStep();
         return log.getLastIndex();
+    }
+
+    /** The clock differs between two runs from one memory snapshot, unlike the random generator. */
+    private int createChecksumSeed() {
+        return log.getLastPosition().checksum() == LogPosition.NO_CHECKSUM && usesChecksums.getAsBoolean()
+                ? Long.hashCode(context.getNanoTime()) | 1
+                : LogPosition.NO_CHECKSUM;
     }
 
     @Override

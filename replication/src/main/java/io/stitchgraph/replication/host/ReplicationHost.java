@@ -61,6 +61,7 @@ public final class ReplicationHost {
     private EventLoop.@Nullable Timer tickTimer;
     private long tickDeadlineNanos;
     private boolean wasLastTickLate;
+    private boolean usesChecksums;
 
     private ReplicationHost(
             Platform platform, Transport transport, int serverId, boolean isFounding, int checkpointBytes) {
@@ -141,7 +142,8 @@ public final class ReplicationHost {
         GroupLog log = store.findStoredLog(groupId);
         return log != null
                 && log.getCommitIndex() <= summary.getIndex()
-                && !summary.conflictsWith(log.getPosition(log.getCommitIndex()));
+                && !summary.conflictsWith(log.getPosition(log.getCommitIndex()))
+                && !hasOtherContent(log, summary);
     }
 
     /** Returns true if the log that summary describes has another entry at an index that is committed here. */
@@ -151,7 +153,11 @@ public final class ReplicationHost {
             return false;
         }
         Checkpoint committed = log.createCheckpoint("", log.getCommitIndex());
-        return summary.conflictsWith(committed.position()) || committed.conflictsWith(summary.position());
+        return summary.conflictsWith(committed.position()) || committed.conflictsWith(summary.position()) || hasOtherContent(log, summary);
+    }
+
+    private static boolean hasOtherContent(GroupLog log, Checkpoint summary) {
+        return log.hasOtherContentAt(summary.position()) || summary.termEnds().stream().anyMatch(log::hasOtherContentAt);
     }
 
     public FilePurge startPurge() {
@@ -181,7 +187,7 @@ public final class ReplicationHost {
             throw new IllegalArgumentException("foundingVoters=" + foundingVoters + " is empty or repeats an id");
         }
         GroupLog log = store.openLog(groupId, membership, services.serverId());
-        var replica = new GroupReplica(services, checkpoints, archives, log, machine, this::scheduleTick);
+        var replica = new GroupReplica(services, checkpoints, archives, log, machine, this::scheduleTick, () -> usesChecksums);
         replicas.put(groupId, replica);
         scheduleTick(0);
         return replica;
@@ -298,6 +304,11 @@ public final class ReplicationHost {
         if (senderId != services.serverId()) {
             MessageCodec.decodeMessage(senderId, message, messageHandler);
         }
+    }
+
+    /** Makes each leader begin the checksums of {@link LogPosition} with its next payload. Every peer must be able to read them. */
+    public void enableChecksums() {
+        usesChecksums = true;
     }
 
     public void setTimeouts(Timeouts timeouts) {

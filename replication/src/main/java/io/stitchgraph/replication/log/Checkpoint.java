@@ -54,7 +54,7 @@ public record Checkpoint(String name, LogPosition position, Membership membershi
         boolean isOldestEnd = end.equals(termEnds.isEmpty() ? position : termEnds.getFirst());
         return (isOldestEnd && earlier.index() < end.index())
                 ? earlier.term() > end.term()
-                : earlier.term() != end.term();
+                : earlier.term() != end.term() || earlier.differsOnlyInContent(end);
     }
 
     public boolean isInitial() {

@@ -163,7 +163,7 @@ public final class GroupLog {
 
     /** Returns the position of the entry at index, which may also be the base index. */
     public LogPosition getPosition(long index) {
-        return index == base.index() ? base : new LogPosition(getEntry(index).term(), index);
+        return index == base.index() ? base : getSlot(index).position;
     }
 
     /** Returns whether position is in the log, at the base index or later. */
@@ -177,6 +177,25 @@ public final class GroupLog {
     /** Returns true if the entry at position is certainly neither in this log nor in the state before its base. */
     public boolean lacksPosition(LogPosition position) {
         return position.index() < base.index() ? checkpoint.conflictsWith(position) : !containsPosition(position);
+    }
+
+    /** Returns true if this log has the term and the index of position with other entries, which proves two histories. */
+    public boolean hasOtherContentAt(LogPosition position) {
+        return position.index() < base.index()
+                ? checkpoint.termEnds().stream().anyMatch(position::differsOnlyInContent)
+                : position.index() <= getLastIndex() && getPosition(position.index()).differsOnlyInContent(position);
+    }
+
+    /** Applies {@link #hasOtherContentAt} to previous, and to those of the entries after it that overlap this log. */
+    public boolean hasOtherContent(LogPosition previous, List<Entry> entries) {
+        LogPosition position = previous;
+        for (Entry entry : entries) {
+            if (position.index() >= getLastIndex() || hasOtherContentAt(position)) {
+                break;
+            }
+            position = entry.computePosition(position);
+        }
+        return hasOtherContentAt(position);
     }
 
     public Entry getEntry(long index) {
@@ -359,7 +378,7 @@ public final class GroupLog {
     }
 
     private void addSlot(Entry entry, long sequence) {
-        slots.add(new Slot(entry, getEndOffset(getLastIndex()) + entry.getByteCount(), sequence));
+        slots.add(new Slot(entry, entry.computePosition(getLastPosition()), getEndOffset(getLastIndex()) + entry.getByteCount(), sequence));
         if (entry.membership() != null) {
             membership = entry.membership();
             memberships.put(getLastIndex(), membership);
@@ -378,14 +397,16 @@ public final class GroupLog {
         return slots.get((int) (index - base.index() - 1));
     }
 
-    /** An entry, the total size of the log through it, and the batch that holds it. */
+    /** An entry, its position, the total size of the log through it, and the batch that holds it. */
     private static final class Slot {
         private final Entry entry;
+        private final LogPosition position;
         private final long endOffset;
         private long sequence;
 
-        Slot(Entry entry, long endOffset, long sequence) {
+        Slot(Entry entry, LogPosition position, long endOffset, long sequence) {
             this.entry = entry;
+            this.position = position;
             this.endOffset = endOffset;
             this.sequence = sequence;
         }

@@ -62,6 +62,9 @@ import org.slf4j.LoggerFactory;
  * Recovery}, which makes the next leader audit its log. A <em>witness</em> outside the group can stand in for the
  * reports beyond a bare majority: it supplies a required position, and a term above all that the lost disk can have used.
  *
+ * <p>Evidence counts only within one history. Of two replicas, the one with the longer log compares the checksums. If they
+ * differ, it neither uses the other's reports nor echoes its nonce.
+ *
  * <p>Forcing replaces the evidence, but not the comparison of logs. Empty replicas know only the founding voters, among
  * which they can be a majority. So the newest log that a voter has reported is a forced replica's <em>election floor</em>:
  * it neither votes nor campaigns below it, and a restart undoes the forcing until its own log has reached it.
@@ -91,6 +94,8 @@ public final class DiskVerifier {
 
     /** Whether the replica started on a verified disk that the volatile marker showed to be the last one used. */
     private final boolean hasStartedOnCurrentDisk;
+
+    private final long startBaseIndex;
 
     /** The confirmer in the stop record of this start, for as long as that record can still verify the disk. */
     private int confirmerId;
@@ -126,6 +131,7 @@ public final class DiskVerifier {
         this.core = core;
         log = context.log;
         isFounding = log.getTerm() == 0 && log.getDiskState() == DiskState.UNVERIFIED;
+        startBaseIndex = log.getBaseIndex();
         hasStartedOnCurrentDisk = isAwaitingConfirmation();
         confirmerId = log.getDiskState() == DiskState.LOST ? GroupLog.NO_CONFIRMER : log.getConfirmerId();
         token = context.random.nextLong();
@@ -153,13 +159,15 @@ public final class DiskVerifier {
         return token;
     }
 
+    /** Returns the nonce to echo to serverId. */
     public long getPeerNonce(int serverId) {
-        return peerNonces.getOrDefault(serverId, 0L);
+        Peers.Contact contact = context.peers.getContacts().get(serverId);
+        return contact != null && hasOtherContent(contact.report()) ? 0 : peerNonces.getOrDefault(serverId, 0L);
     }
 
     /** Records a peer's nonce, and returns whether it is new, in which case the token has changed. */
     public boolean updatePeerNonce(int serverId, long peerNonce) {
-        if (peerNonce == 0 || peerNonce == getPeerNonce(serverId)) {
+        if (peerNonce == 0 || peerNonce == peerNonces.getOrDefault(serverId, 0L)) {
             return false;
         }
         peerNonces.put(serverId, peerNonce);
@@ -169,6 +177,9 @@ public final class DiskVerifier {
 
     /** Records the disk state and the generations that senderId has reported, and starts verification again if the disk is outdated. */
     public void handleReport(int senderId, Heartbeat.ReplicaState report) {
+        if (hasOtherContent(report)) {
+            return;
+        }
         if (senderId == confirmerId) {
             isConfirmerLost = report.diskState() == DiskState.LOST;
         }
@@ -217,6 +228,9 @@ public final class DiskVerifier {
         newestHeardPosition = Collections.max(List.of(newestHeardPosition, findNewestVoterLog()));
         Map<Integer, Evidence> evidence = collectEvidence();
         Evidence newest = findNewest(evidence);
+        if (isAheadOfMajority(evidence)) {
+            return;
+        }
         if (confirmsStop(evidence, newest.membership())) {
             if (claimedGeneration == NO_CLAIM) {
                 claimGeneration(1);
@@ -340,6 +354,15 @@ public final class DiskVerifier {
                 ? "the disk is empty, old or damaged"
                 : "the disk may be an old copy";
         Map<Integer, Evidence> evidence = collectEvidence();
+        List<Integer> otherHistoryIds = context.peers.getContacts().entrySet().stream()
+                .filter(peer -> hasOtherContent(peer.getValue().report()))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!otherHistoryIds.isEmpty()) {
+            return ("unverified: servers %s have other entries at the same positions of the log. Save and empty the data"
+                            + " directories that are from an abandoned run")
+                    .formatted(otherHistoryIds);
+        }
         if (Evidence.isEveryVoterBehind(evidence)) {
             return "unverified: a replica without a vote has committed entries that every voter lacks, so the voters' disks"
                     + " are older copies. Restore every disk from one moment, or run force-verify and accept the loss";
@@ -407,6 +430,24 @@ public final class DiskVerifier {
                                 && conflictsWithLog(requireNonNull(contacts.get(id))
                                         .report()
                                         .committed())));
+    }
+
+    private boolean hasOtherContent(Heartbeat.ReplicaState report) {
+        return log.hasOtherContentAt(report.last()) || log.hasOtherContentAt(report.committed());
+    }
+
+    /**
+     * Returns whether the logs of a verified majority end before the checkpoint of this start. Every majority has each committed
+     * entry, so this disk is from another history, although no checksum can show that. Forced replicas lack entries too, but wait for a survivor until their next entry.
+     */
+    private boolean isAheadOfMajority(Map<Integer, Evidence> evidence) {
+        return log.getMembership().hasMajority(id -> {
+            Evidence peer = evidence.get(id);
+            return peer != null
+                    && peer.diskState() == DiskState.VERIFIED
+                    && peer.last().index() < startBaseIndex
+                    && Recovery.findBetween(peer.last().term(), peer.term()) != Recovery.FORCED;
+        });
     }
 
     private boolean conflictsWithLog(LogPosition committed) {
@@ -524,6 +565,7 @@ public final class DiskVerifier {
         evidence.put(context.serverId, Evidence.fromReport(context.serverId, ownReport.get()));
         context.peers.getContacts().forEach((serverId, contact) -> {
             if (contact.report().echoedNonce() == nonce
+                    && !hasOtherContent(contact.report())
                     && contact.report().generations().getGeneration(context.serverId) >= claimedGeneration) {
                 evidence.put(serverId, Evidence.fromReport(serverId, contact.report()));
             }

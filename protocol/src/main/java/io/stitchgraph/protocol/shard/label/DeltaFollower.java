@@ -54,6 +54,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     private final StageLoader stageLoader;
     private final BaseInstaller baseInstaller;
     private final Consumer<Consumer<Directory>> historyWriter;
+    private final Runnable onLoaded;
     private final Runnable onStageProgress;
     private final CoalescingTask watchdog;
     private final CoalescingTask copyTask;
@@ -84,7 +85,10 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
 
     private int copyStepIndex;
 
-    /** @param onStageProgress runs when the labels have all chunks that the log has, and after an activation */
+    /**
+     * @param onLoaded runs when the labels are loaded from the disk, before they take a delta
+     * @param onStageProgress runs when the labels have all chunks that the log has, and after an activation
+     */
     public DeltaFollower(
             ServerContext context,
             LabelResources resources,
@@ -93,7 +97,9 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
             Executor worker,
             Scrubber scrubber,
             ChunkStore chunks,
+            Runnable onLoaded,
             Runnable onStageProgress) {
+        this.onLoaded = onLoaded;
         this.onStageProgress = onStageProgress;
         this.context = context;
         this.resources = resources;
@@ -110,8 +116,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
         stageLoader = new StageLoader(context, resources, shardId, labels, chunks, historyWriter, this);
         baseInstaller = new BaseInstaller(context, resources, labels, guard, historyWriter, () -> {
             stageLoader.resetActivation();
-            handleLoaded();
-            runWaiters();
+            followStream();
         });
     }
 
@@ -156,9 +161,24 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
 
     @Override
     public void handleLoaded() {
+        onLoaded.run();
+        followStream();
+    }
+
+    /** See {@link HistoryGuard#getComparisonWait}. */
+    public void setComparisonWait(@Nullable String reason) {
+        boolean hasEnded = reason == null && guard.getComparisonWait() != null;
+        guard.setComparisonWait(reason);
+        if (hasEnded) {
+            followStream();
+        }
+    }
+
+    private void followStream() {
         stageLoader.scheduleStep();
         applyOutOfOrderUpdates();
         fetchDeltas();
+        runWaiters();
     }
 
     @Override
@@ -177,6 +197,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     /** Returns true if the labels are known to be behind, so that another replica should answer. */
     public boolean isBehind() {
         return !labels.isLoaded()
+                || guard.getComparisonWait() != null
                 || !outOfOrderUpdates.isEmpty()
                 || labels.isBehindOwnHistory()
                 || stageLoader.isActivating();
@@ -424,7 +445,7 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     }
 
     private boolean canFetch() {
-        return labels.isLoaded() && !guard.hasLostVersion() && !stageLoader.isActivating();
+        return labels.isLoaded() && guard.getComparisonWait() == null && !guard.hasLostVersion() && !stageLoader.isActivating();
     }
 
     private void sendFetch() {

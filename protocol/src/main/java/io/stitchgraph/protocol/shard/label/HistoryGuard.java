@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.shard.label;
 
+import org.jspecify.annotations.Nullable;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
@@ -20,11 +21,21 @@ public final class HistoryGuard {
     private final int shardId;
     private final LabelStore labels;
     private boolean isLossLogged;
+    private @Nullable String comparisonWait;
 
     HistoryGuard(ClusterView view, int shardId, LabelStore labels) {
         this.view = view;
         this.shardId = shardId;
         this.labels = labels;
+    }
+
+    /** Returns why {@code HistoryComparison} keeps the labels from being used, or null. */
+    public @Nullable String getComparisonWait() {
+        return comparisonWait;
+    }
+
+    void setComparisonWait(@Nullable String comparisonWait) {
+        this.comparisonWait = comparisonWait;
     }
 
     /** Returns true if the labels hold a version that the root does not have. */
@@ -40,13 +51,13 @@ public final class HistoryGuard {
 
     /** Returns true if the metadata is recent enough to reveal a lost version, and reveals none. */
     public boolean isInRootHistory() {
-        return labels.isLoaded() && view.getMetadata().coversVersion(view.getLatestVersion()) && !hasLostVersion();
+        return labels.isLoaded() && comparisonWait == null && view.getMetadata().coversVersion(view.getLatestVersion()) && !hasLostVersion();
     }
 
     /** Returns false if update is from a lost history, or could carry one across a gap. */
     boolean admitUpdate(ShardUpdate update) {
         boolean mayCrossGap = update.version() - labels.getLastBlock().version() >= VersionGap.MIN_DISTANCE / 2;
-        if ((mayCrossGap && !view.getMetadata().coversVersion(update.version())) || hasLostVersion()) {
+        if ((mayCrossGap && !view.getMetadata().coversVersion(update.version())) || comparisonWait != null || hasLostVersion()) {
             return false;
         }
         ClusterMetadata metadata = view.getMetadata().content();
