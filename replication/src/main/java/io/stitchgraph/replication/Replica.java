@@ -1,5 +1,6 @@
 package io.stitchgraph.replication;
 
+import java.util.OptionalInt;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -123,6 +124,15 @@ public interface Replica {
 
     /** Returns true if the leader lacks an entry that is committed here. This replica then accepts no entries. */
     boolean hasDiverged();
+
+    /**
+     * For a leader whose log is known to lack acknowledged entries. For the rest of its term, a peer whose log is newer than its
+     * last payload counts as diverged, and so keeps even its uncommitted entries. Returns the connected one with the newest log.
+     */
+    OptionalInt preserveNewerLogs();
+
+    /** Counts every entry of this diverged replica as committed, so that it is applied and no later leader replaces it. */
+    void commitOwnLog();
 
     LogTail getLogTail();
 

@@ -1,5 +1,7 @@
 package io.stitchgraph.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.stitchgraph.simulation.ForcedVerificationTest.restartServers;
 import static io.stitchgraph.simulation.ForcedVerificationTest.startAndForce;
 import static io.stitchgraph.simulation.ForcedVerificationTest.wipeServers;
@@ -25,7 +27,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -91,27 +92,69 @@ class SalvageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "a salvage applies only the rules that its shard has")
     void omitsEdgeOfRemovalThatTheShardHasLost() {
         startCluster(1);
         int survivorId = script.getLeaderId(0);
         writeEdges("removed", 1);
         script.runFor(Duration.ofSeconds(2));
         script.getServer(survivorId).losePower();
-        var request = new RemovalRequest(
-                new RemovalRequest.Nodes(Keys.encodeKeys(List.copyOf(expected.sources())), false), false, false);
-        script.client.<OperationStatus>retryCall(() -> script.client.sendUncheckedCall(
-                "removal",
-                gatewayId,
-                TIMEOUT_MILLIS,
-                (service, callback) -> service.getOperations().startRemoval("r", request, TIMEOUT_MILLIS, callback)));
-        script.runFor(Duration.ofSeconds(20));
+        runRemoval("r", new RemovalRequest.Nodes(Keys.encodeKeys(List.copyOf(expected.sources())), false));
         loseWrite(survivorId, Duration.ofSeconds(3));
 
         assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH).sources())
                 .doesNotContainAnyElementsOf(expected.sources());
+    }
+
+    @Test
+    void keepsOnlyWhatLostRemovalsHaveSpared() {
+        startCluster(1);
+        int survivorId = script.getLeaderId(0);
+        writeEdges("kept", 1500);
+        writeBan("spared", true);
+        Set<String> keptSources = Set.copyOf(expected.sources());
+        long rangeVersion = writeEdges("ranged", 1);
+        writeBan("erased", true);
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(survivorId).losePower();
+        runRemoval("range", new RemovalRequest.Versions(rangeVersion, rangeVersion));
+        runRemoval("node", new RemovalRequest.Nodes(Keys.encodeKeys(List.of(script.findKey("erased", 0))), false));
+        loseWrite(survivorId, Duration.ofSeconds(3));
+
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH))
+                .isEqualTo(new Content(keptSources, Map.of(script.findKey("spared", 0), true)));
+        assertThat(readChunks(script, gatewayId, 0, ReadMode.FRESH))
+                .flatMap(ExportChunk::bareNodes)
+                .map(node -> new String(node.key(), UTF_8))
+                .contains(script.findKey("ranged0", 0))
+                .doesNotContain(script.findKey("erased", 0));
+    }
+
+    /** The holder's disk has the commit index of its last write only if a later record follows. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void hasWritesOfReplicaThatReturnsAfterPeerResumedWithItsMemory(int writeCount) {
+        startCluster(1);
+        writeEdges("early", 1);
+        script.runFor(Duration.ofSeconds(2));
+        int holderId = script.getLeaderId(0);
+        List<Integer> followerIds = script.getFollowerIds(0);
+        Runnable resume = script.getServer(followerIds.getFirst()).createRollback();
+        script.getServer(followerIds.getLast()).crash();
+        IntStream.range(0, writeCount).forEach(index -> writeEdges("late" + index + "-", 1));
+        script.getServer(holderId).crash();
+        resume.run();
+        followerIds.forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(10));
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isNotEqualTo(expected);
+
+        script.cluster.startServer(holderId);
+        script.runFor(Duration.ofSeconds(5));
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
+
+        List.of(followerIds.getFirst(), holderId).forEach(id -> script.getServer(id).crash());
+        List.of(followerIds.getFirst(), holderId).forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(10));
+        assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
     }
 
     @Test
@@ -325,6 +368,16 @@ class SalvageTest {
     private void cancelLoad(BulkLoader loader) {
         loader.cancelLoad();
         script.cluster.waitUntil(() -> "the load is cancelled", LOAD_TIMEOUT, loader::isEnded);
+    }
+
+    private void runRemoval(String name, RemovalRequest.Selector selector) {
+        var request = new RemovalRequest(selector, false, false);
+        script.client.<OperationStatus>retryCall(() -> script.client.sendUncheckedCall(
+                "removal",
+                gatewayId,
+                TIMEOUT_MILLIS,
+                (service, callback) -> service.getOperations().startRemoval(name, request, TIMEOUT_MILLIS, callback)));
+        script.runFor(Duration.ofSeconds(20));
     }
 
     private long writeEdges(String prefix, int edgeCount) {

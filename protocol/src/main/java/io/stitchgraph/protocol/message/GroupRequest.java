@@ -163,7 +163,12 @@ public sealed interface GroupRequest extends Message
              * The rules of the removal at version. There is no item unless it is the only one after {@link
              * Scan#getAfterVersion}, and lists at most limit edges and nodes. It needs cluster version 7.
              */
-            REMOVAL_LISTS
+            REMOVAL_LISTS,
+            /**
+             * The {@link SalvagedWrites} in position without what this shard's removals have taken. label is 1 if ranges of versions
+             * apply too. It needs cluster version 7.
+             */
+            SALVAGE_FILTER
         }
 
         /** Returns a position of NEIGHBORS. */

@@ -50,6 +50,7 @@ public final class MessageCodec {
             new Type<>(127, ReplicaMessage.CorrectedHashes.class, ReplicaMessage.CorrectedHashes::decode),
             new Type<>(239, ReplicaMessage.ChecksumQuery.class, ReplicaMessage.ChecksumQuery::decode),
             new Type<>(240, ReplicaMessage.ChecksumAnswer.class, ReplicaMessage.ChecksumAnswer::decode),
+            new Type<>(241, ReplicaMessage.SalvageDelegation.class, ReplicaMessage.SalvageDelegation::decode),
             new Type<>(16, ReplicaMessage.FetchDeltas.class, ReplicaMessage.FetchDeltas::decode),
             new Type<>(17, ReplicaMessage.FetchedDeltas.class, ReplicaMessage.FetchedDeltas::decode),
             new Type<>(18, ReplicaMessage.HistoryProgress.class, ReplicaMessage.HistoryProgress::decode),

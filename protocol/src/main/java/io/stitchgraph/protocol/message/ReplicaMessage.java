@@ -61,6 +61,21 @@ public sealed interface ReplicaMessage extends Message {
         }
     }
 
+    /**
+     * From the leader of a suspended shard in term: the receiver's log is newer, so it answers the salvage, once its labels have
+     * labelVersion.
+     */
+    record SalvageDelegation(int shardId, long term, long labelVersion) implements ReplicaMessage {
+        static SalvageDelegation decode(ByteReader reader) {
+            return new SalvageDelegation(reader.readVarint32(), reader.readVarint(), reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeVarint(term).writeVarint(labelVersion);
+        }
+    }
+
     /** The answer to {@link FetchDeltas}. update is null if the sender does not have the deltas. */
     record FetchedDeltas(int shardId, @Nullable ShardUpdate update) implements ReplicaMessage {
         static FetchedDeltas decode(ByteReader reader) {

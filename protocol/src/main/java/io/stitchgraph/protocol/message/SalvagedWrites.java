@@ -21,6 +21,14 @@ public record SalvagedWrites(List<VersionedEdge> edges, List<BanChange> banChang
         return new SalvagedWrites(List.of(), List.of(), bareNodes);
     }
 
+    /** Returns these writes with version for every edge and bare node. */
+    public SalvagedWrites withVersion(long version) {
+        return new SalvagedWrites(
+                edges.stream().map(edge -> new VersionedEdge(edge.edge(), version)).toList(),
+                banChanges,
+                bareNodes.stream().map(node -> new BareNode(node.key(), version)).toList());
+    }
+
     public static SalvagedWrites decode(ByteReader reader) {
         return new SalvagedWrites(
                 reader.readList(VersionedEdge::decode),

@@ -127,6 +127,18 @@ public record OperationTable(
         return getFate(id) == Fate.DONE || forgottenLoads.stream().anyMatch(load -> load.id() == id);
     }
 
+    /** Returns the version of a load for which {@link #isLoadDone} is true, or 0 if a release before 0.6.0 has dropped it. */
+    public long getLoadVersion(long id) {
+        OperationRecord record = findRecord(id);
+        return record != null && record.result() != null
+                ? record.result().version()
+                : forgottenLoads.stream()
+                        .filter(load -> load.id() == id)
+                        .mapToLong(ForgottenLoad::version)
+                        .findAny()
+                        .orElse(0);
+    }
+
     /** Returns the version of the load with publicId if it has taken effect, however long ago. */
     public OptionalLong findLoadVersion(String publicId) {
         OperationRecord record = findByPublicId(publicId);

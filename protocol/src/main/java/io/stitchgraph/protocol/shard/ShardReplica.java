@@ -97,6 +97,7 @@ public final class ShardReplica implements StateMachine {
     private final CoalescingTask progressTask;
     private @Nullable Leadership leadership;
     private @Nullable ShardRecoveryCheck recoveryCheck;
+    private ReplicaMessage.@Nullable SalvageDelegation salvageDelegation;
     private boolean isClosed;
 
     /** The first term in which this replica's recovery check failed, or 0. */
@@ -144,7 +145,7 @@ public final class ShardReplica implements StateMachine {
         barrier = new EdgeReadBarrier(context, shardId, log, rootLink, this::logAssignments);
         banBarrier = new BanRecordBarrier(log, barrier, this::logAssignments);
         scanner = new ShardScanner(
-                context, shardId, reader, follower, log, barrier, banBarrier, this::findSalvageSnapshot);
+                context, shardId, reader, follower, log, barrier, banBarrier, groupCaller, this::findSalvageSnapshot);
         rankingScanner = new RankingScanner(context, reader, follower);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         comparison = new HistoryComparison(context, shardId, replica, follower);
@@ -380,6 +381,11 @@ public final class ShardReplica implements StateMachine {
             case ReplicaMessage.FetchedDeltas fetched -> follower.handleFetchedUpdate(senderId, fetched.update());
             case ReplicaMessage.ChecksumQuery query -> comparison.handleQuery(senderId, query);
             case ReplicaMessage.ChecksumAnswer answer -> comparison.handleAnswer(senderId, answer);
+            case ReplicaMessage.SalvageDelegation delegation -> {
+                salvageDelegation = delegation;
+                replica.commitOwnLog();
+                follower.waitForVersion(delegation.labelVersion(), () -> {});
+            }
             case ReplicaMessage.CorrectedHashes hashes ->
                 follower.getLabels().getCorrection().handleHashes(hashes);
             case ReplicaMessage.StageProgress progress -> {
@@ -571,7 +577,20 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
+    private boolean isSalvageDelegate() {
+        return salvageDelegation != null
+                && salvageDelegation.term() == replica.getTerm()
+                && follower.hasApplied(salvageDelegation.labelVersion())
+                && replica.hasDiverged()
+                && log.isRestored()
+                && replica.getLogTail().unappliedEntries().isEmpty();
+    }
+
     private SalvageScan.@Nullable Snapshot findSalvageSnapshot() {
+        if (isSalvageDelegate()) {
+            // This term differs from the leader's, so a salvage that has begun there cannot continue here.
+            return new SalvageScan.Snapshot(replica.getLogTail().last().term(), getVersion(), /* hasEveryBan= */ false);
+        }
         boolean isLogTrusted = recoveryCheck == null
                 ? leadership != null
                 : recoveryCheck.awaitsOnlyRoot()
@@ -585,7 +604,9 @@ public final class ShardReplica implements StateMachine {
     /** Any shard can hold edges of a suspended one, or lack some that it has. Only a leader has all entries applied. */
     private void handleSalvageScan(Caller caller, GroupRequest.Scan scan) {
         boolean isOwnSalvage = scan.kind() == GroupRequest.Scan.Kind.SALVAGE || scan.label() == shardId;
-        if (!replica.isLeader()) {
+        if (isSalvageDelegate()) {
+            scanner.handleDelegatedSalvage(caller, scan);
+        } else if (!replica.isLeader() || (recoveryCheck != null && recoveryCheck.hasDelegatedSalvage())) {
             ShardReader.refuse(caller);
         } else if (isOwnSalvage && leadership != null && !context.view().hasSuspendedGroup(context.getNanoTime())) {
             caller.sendInvalid(

@@ -223,6 +223,7 @@ class MessageCodecTest {
                     List.of(12)),
             new ReplicaMessage.ChecksumQuery(1, 7),
             new ReplicaMessage.ChecksumAnswer(1, 7, -5L),
+            new ReplicaMessage.SalvageDelegation(1, 7, 9),
             new ReplicaMessage.CorrectedHashes(1, List.of(-5L, 7L)),
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),

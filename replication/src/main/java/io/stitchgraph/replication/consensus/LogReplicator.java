@@ -1,5 +1,9 @@
 package io.stitchgraph.replication.consensus;
 
+import io.stitchgraph.replication.group.Peers;
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.OptionalInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -62,6 +66,7 @@ public final class LogReplicator {
     private long awaitedIndex;
     private long lastRequestNanos;
     private boolean isCommitNoticeScheduled;
+    private boolean preservesNewerLogs;
 
     /** The log must end with the first entry of the term. */
     public LogReplicator(GroupContext context, RaftCore core) {
@@ -235,7 +240,7 @@ public final class LogReplicator {
         LogPosition committed = response.committed();
         if (context.peers.updateToken(senderId, response.token())) {
             discardAcknowledgements();
-        } else if (log.lacksPosition(committed)) {
+        } else if (log.lacksPosition(committed) || (preservesNewerLogs && findNewerLogEnd(senderId) != null)) {
             sendRequest(List.of(follower), AppendKind.DIVERGED, log.getLastIndex(), List.of());
         } else if (response.isAccepted()) {
             handleAcceptance(follower, response);
@@ -253,6 +258,23 @@ public final class LogReplicator {
                 follower.pulledIndex = log.getCommitIndex();
             }
         }
+    }
+
+    /** See {@code Replica.preserveNewerLogs}. */
+    public OptionalInt preserveNewerLogs() {
+        preservesNewerLogs = true;
+        return followers.keySet().stream()
+                .filter(id -> context.peers.isConnected(id) && findNewerLogEnd(id) != null)
+                .max(Comparator.comparing(id -> Objects.requireNonNull(findNewerLogEnd(id))))
+                .stream()
+                .mapToInt(id -> id)
+                .findAny();
+    }
+
+    private @Nullable LogPosition findNewerLogEnd(int serverId) {
+        Peers.Contact contact = context.peers.getContacts().get(serverId);
+        LogPosition last = contact == null ? LogPosition.NONE : contact.report().last();
+        return last.compareTo(log.findLastPayloadPosition()) > 0 && log.lacksPosition(last) ? last : null;
     }
 
     /** Pulling is slower than pushing, so it is only for a follower that no commit waits for. */

@@ -1,5 +1,6 @@
 package io.stitchgraph.replication.host;
 
+import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
@@ -309,6 +310,21 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     @Override
     public boolean hasDiverged() {
         return receiver.hasDiverged();
+    }
+
+    @Override
+    public OptionalInt preserveNewerLogs() {
+        LogReplicator active = getActiveReplicator();
+        return active == null ? OptionalInt.empty() : active.preserveNewerLogs();
+    }
+
+    @Override
+    public void commitOwnLog() {
+        if (hasDiverged() && !context.isStopped() && log.getCommitIndex() < log.getLastIndex()) {
+            core.commitEntries(log.getLastIndex());
+            log.appendStateRecord();
+            context.scheduleStep();
+        }
     }
 
     @Override

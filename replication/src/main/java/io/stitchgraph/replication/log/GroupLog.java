@@ -202,6 +202,15 @@ public final class GroupLog {
         return getSlot(index).entry;
     }
 
+    /** Returns the position of the last entry with a payload, or the base if none is in memory. */
+    public LogPosition findLastPayloadPosition() {
+        long index = getLastIndex();
+        while (index > base.index() && getEntry(index).payload() == null) {
+            index--;
+        }
+        return getPosition(index);
+    }
+
     /** Returns the payloads of the entries after index, or of all that are in memory if index precedes them. */
     public List<byte[]> listPayloadsAfter(long index) {
         return slots.stream()
@@ -346,7 +355,8 @@ public final class GroupLog {
         }
     }
 
-    void appendStateRecord() {
+    /** Records the present state, with the commit index. */
+    public void appendStateRecord() {
         lastWriteSequence = writeAheadLog.appendRecord(new LogRecord.State(
                 groupId,
                 isStored,

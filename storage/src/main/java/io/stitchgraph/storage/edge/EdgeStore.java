@@ -272,6 +272,26 @@ public final class EdgeStore implements AutoCloseable {
         return content.getRecentSources();
     }
 
+    /** Returns whether a removal after the version of written lists that edge or one of its nodes. */
+    public boolean isListedAfter(VersionedEdge written) {
+        EdgeView entry = EdgeView.createFor(written.edge(), context.partitioner);
+        return content.getHistory().removals().findLastListing(entry, Long.MAX_VALUE) > written.version();
+    }
+
+    /** Returns whether a removal after version lists the node with key. */
+    public boolean isListedAfter(byte[] key, long version) {
+        return content.getHistory().removals().findLastListing(key, 0, key.length, Long.MAX_VALUE) > version;
+    }
+
+    /** Returns whether a later removal of a range takes the edges that were first written in firstVersion. */
+    public boolean isInRemovedRange(long firstVersion) {
+        return content.getHistory().removals().listVersionRules().stream()
+                .anyMatch(removal -> removal.version() > firstVersion
+                        && removal.rule() instanceof RemovalRule.VersionRange range
+                        && range.fromVersion() <= firstVersion
+                        && firstVersion <= range.toVersion());
+    }
+
     /** Returns the version of the last removal that has been added, or 0. */
     public long getLastRemovalVersion() {
         return content.getHistory().removals().getLastVersion();

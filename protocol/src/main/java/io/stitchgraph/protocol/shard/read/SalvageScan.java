@@ -82,6 +82,7 @@ public final class SalvageScan {
     private final ShardLog log;
     private final LabelIndex index;
     private final OperationTable operations;
+    private final SalvageFilter filter;
     private final Position position;
     private final long labelVersion;
     private final Consumer<@Nullable Slice<SalvagedWrites>> callback;
@@ -91,10 +92,12 @@ public final class SalvageScan {
             ShardLog log,
             LabelStore labels,
             OperationTable operations,
+            SalvageFilter filter,
             Position position,
             Consumer<@Nullable Slice<SalvagedWrites>> callback) {
         this.log = log;
         this.operations = operations;
+        this.filter = filter;
         this.position = position;
         this.callback = callback;
         labelVersion = position.snapshot().labelVersion();
@@ -160,10 +163,10 @@ public final class SalvageScan {
         var next = new ByteWriter()
                 .writeVarint(edgePosition == null ? operationId + 1 : operationId)
                 .writeBytes(edgePosition == null ? START : edgePosition);
-        List<VersionedEdge> edges = slice.items().stream()
-                .map(staged -> new VersionedEdge(staged.edge(), Math.max(1, labelVersion)))
-                .toList();
-        sendItems(new Slice<>(edges, next.toByteArray()), SalvagedWrites::wrapEdges);
+        filter.filterWrites(
+                SalvagedWrites.wrapEdges(slice.items()).withVersion(operations.getLoadVersion(operationId)),
+                /* hasFirstVersions= */ false,
+                kept -> sendWrites(kept == null ? null : kept.withVersion(Math.max(1, labelVersion)), next.toByteArray()));
     }
 
     private void readUnversionedBatch(long batchIndex) {
@@ -246,10 +249,17 @@ public final class SalvageScan {
     }
 
     private <T> void sendItems(@Nullable Slice<T> slice, Function<List<T>, SalvagedWrites> toWrites) {
-        callback.accept(
-                slice == null
-                        ? null
-                        : new Slice<>(
-                                List.of(toWrites.apply(slice.items())), position.encodeNext(slice.nextPosition())));
+        if (slice == null) {
+            callback.accept(null);
+        } else {
+            filter.filterWrites(
+                    toWrites.apply(slice.items()),
+                    /* hasFirstVersions= */ true,
+                    kept -> sendWrites(kept, slice.nextPosition()));
+        }
+    }
+
+    private void sendWrites(@Nullable SalvagedWrites writes, byte @Nullable [] nextSourcePosition) {
+        callback.accept(writes == null ? null : new Slice<>(List.of(writes), position.encodeNext(nextSourcePosition)));
     }
 }

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.shard.read;
 
+import java.util.function.Function;
+import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.BareNode;
@@ -59,6 +61,8 @@ public final class ShardScanner {
     private final EdgeReadBarrier barrier;
     private final BanRecordBarrier banBarrier;
     private final Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot;
+    private final Function<Caller, SalvageFilter> salvageFilters;
+
     /** A repeated attempt must not add to the edge store's queue. */
     private final RunningScans runningScans;
 
@@ -72,6 +76,7 @@ public final class ShardScanner {
             ShardLog log,
             EdgeReadBarrier barrier,
             BanRecordBarrier banBarrier,
+            GroupCaller groupCaller,
             Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot) {
         this.salvageSnapshot = salvageSnapshot;
         this.context = context;
@@ -83,6 +88,7 @@ public final class ShardScanner {
         this.banBarrier = banBarrier;
         runningScans = new RunningScans(context, shardId);
         hubScans = new HubScans(context);
+        salvageFilters = caller -> new SalvageFilter(context, shardId, groupCaller, runningScans.createAbandonmentTest(caller));
     }
 
     public void handleScan(Caller caller, GroupRequest.Scan scan) {
@@ -267,7 +273,7 @@ public final class ShardScanner {
         if (scan.getAfterVersion() > 0) {
             return scan.getAfterVersion();
         }
-        return scan.isSalvage() ? Long.MAX_VALUE : scan.version();
+        return scan.isSalvage() || scan.kind() == GroupRequest.Scan.Kind.SALVAGE_FILTER ? Long.MAX_VALUE : scan.version();
     }
 
     private boolean isExpired(long version) {
@@ -293,11 +299,11 @@ public final class ShardScanner {
         } else if (scan.kind() == GroupRequest.Scan.Kind.CHANGES) {
             ChangeScan.readSlice(
                     context, follower.getLabels(), scan, events -> sendSlice(caller, events, ChangeEvent::encode));
-        } else if (scan.kind() == GroupRequest.Scan.Kind.SALVAGE) {
+        } else if (scan.isSalvage()) {
             scanSalvage(caller, scan);
-        } else if (scan.kind() == GroupRequest.Scan.Kind.UNSHIPPED_EDGES) {
-            var edges = new UnshippedEdges(log, context.partitioner(), (int) scan.label());
-            sendSlice(caller, edges.readSlice(scan.position(), scan.limit()), VersionedEdge::encode);
+        } else if (scan.kind() == GroupRequest.Scan.Kind.SALVAGE_FILTER) {
+            SalvagedWrites kept = SalvageFilter.applyRemovals(log.getEdgeStore(), scan);
+            sendSlice(caller, new Slice<>(List.of(kept), null), SalvagedWrites::encode);
         } else if (!scan.listsMembers()) {
             scanExportOrEdges(caller, scan);
         } else {
@@ -305,7 +311,33 @@ public final class ShardScanner {
         }
     }
 
+    /** Answers a scan of a salvage on a replica that serves nothing else, because its log is newer than the leader's. */
+    public void handleDelegatedSalvage(Caller caller, GroupRequest.Scan scan) {
+        if (runningScans.renewScan(caller)) {
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        } else {
+            runningScans.addScan(caller, findOldestReadVersion(scan), GroupRequest.Scan.RETRY_NANOS);
+            scanSalvage(caller, scan);
+        }
+    }
+
+    private void scanUnshippedEdges(Caller caller, GroupRequest.Scan scan) {
+        Slice<VersionedEdge> slice =
+                new UnshippedEdges(log, context.partitioner(), (int) scan.label()).readSlice(scan.position(), scan.limit());
+        salvageFilters.apply(caller).filterWrites(
+                SalvagedWrites.wrapEdges(slice.items()),
+                /* hasFirstVersions= */ false,
+                kept -> sendSlice(
+                        caller,
+                        kept == null ? null : new Slice<>(kept.edges(), slice.nextPosition()),
+                        VersionedEdge::encode));
+    }
+
     private void scanSalvage(Caller caller, GroupRequest.Scan scan) {
+        if (scan.kind() == GroupRequest.Scan.Kind.UNSHIPPED_EDGES) {
+            scanUnshippedEdges(caller, scan);
+            return;
+        }
         Consumer<@Nullable Slice<SalvagedWrites>> callback = slice -> sendSlice(caller, slice, SalvagedWrites::encode);
         SalvageScan.Snapshot current = salvageSnapshot.get();
         if (current == null) {
@@ -315,7 +347,7 @@ public final class ShardScanner {
         SalvageScan.Position position = SalvageScan.Position.decode(scan.position(), current);
         if (position.snapshot().term() == current.term()
                 && position.snapshot().labelVersion() <= current.labelVersion()) {
-            new SalvageScan(log, follower.getLabels(), context.view().getOperations(), position, callback).readSlice();
+            new SalvageScan(log, follower.getLabels(), context.view().getOperations(), salvageFilters.apply(caller), position, callback).readSlice();
         } else {
             callback.accept(null);
         }

@@ -1,5 +1,8 @@
 package io.stitchgraph.protocol.shard.recovery;
 
+import io.stitchgraph.protocol.message.ReplicaMessage.SalvageDelegation;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
+import java.util.OptionalInt;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -78,6 +81,7 @@ public final class ShardRecoveryCheck {
     private int roundCount;
     private boolean hasFailed;
     private int failedRoundCount;
+    private OptionalInt delegateId = OptionalInt.empty();
 
     // From the root's last answer. The root gets no report and drops no delta of a shard whose recovery check has not
     // passed.
@@ -241,6 +245,7 @@ public final class ShardRecoveryCheck {
             refuseHeldCalls();
         }
         if (hasFailed) {
+            delegateSalvage();
             context.sendToAllServers(new RecoveryCheckMessage.Suspension(shardId, describeLoss()));
             failedRoundCount++;
             onFailed.run();
@@ -259,6 +264,20 @@ public final class ShardRecoveryCheck {
         task.runWithin(PERIOD_NANOS);
     }
 
+    /** A replica that returns after the suspension may have the lost writes. Waiting lets another leader repeat the check first. */
+    private void delegateSalvage() {
+        OptionalInt newerId = replica.preserveNewerLogs();
+        delegateId = context.view().getClusterVersion() >= ClusterVersionRange.RELEASE_070 ? newerId : OptionalInt.empty();
+        if (delegateId.isPresent() && failedRoundCount >= HISTORY_ROUND_COUNT) {
+            context.send(delegateId.getAsInt(), new SalvageDelegation(shardId, term, labels.getVersion()));
+        }
+    }
+
+    /** Returns true while a replica with a newer log answers the salvage instead of this one. */
+    public boolean hasDelegatedSalvage() {
+        return delegateId.isPresent();
+    }
+
     private String describeLoss() {
         String loss = recovery == Recovery.FORCED
                 ? "lost acknowledged writes in a forced verification and is read-only;"
@@ -267,7 +286,7 @@ public final class ShardRecoveryCheck {
         return "shard %d %s %s at version=%d"
                 .formatted(
                         shardId,
-                        loss,
+                        delegateId.isPresent() ? loss + " keep server " + delegateId.getAsInt() + " running, which has a newer log, and" : loss,
                         EXPORT_ADVICE,
                         Math.min(log.getShipping().getEdgeVersion(), labels.getVersion()));
     }
