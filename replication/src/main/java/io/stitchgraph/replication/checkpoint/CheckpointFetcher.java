@@ -43,7 +43,7 @@ public final class CheckpointFetcher {
     /** The last checkpoint of each peer that turned out to be damaged. */
     private final Map<Integer, String> rejectedNames = new TreeMap<>();
 
-    /** The last transfer that was aborted because its source's heartbeats had stopped. */
+    /** The last download that was aborted because its source's heartbeats had stopped. */
     private long silentTransferId;
 
     /** Whether a chunk of that transfer has arrived since, which shows that chunks can delay heartbeats on this link. */
@@ -122,7 +122,7 @@ public final class CheckpointFetcher {
         long now = context.getNanoTime();
         long stallNanos = download != null ? download.getStallNanos() : now - startNanos;
         if (isFetching() && isSourceSilent()) {
-            silentTransferId = transferId;
+            silentTransferId = download != null ? transferId : silentTransferId;
             failedSourceId = sourceId;
             abortTransfer();
         } else if (isFetching() && context.monitor.confirmTimeout(sourceId, now - stallNanos + SOURCE_TIMEOUT_NANOS)) {
