@@ -34,6 +34,9 @@ public record ServerContext(
     /** A stage queue may take this fraction of what the shard's writes may, so that many loaders rarely fill it. */
     private static final int STAGE_QUEUE_DIVISOR = 4;
 
+    /** Payments and small bans do not ask for the disk's space. */
+    private static final int MAX_UNCHECKED_LOG_BYTES = 32 << 10;
+
     /** The stage queues of all shards of a server take at most this fraction of the heap, and one more record each. */
     private static final int STAGE_HEAP_DIVISOR = 16;
 
@@ -80,6 +83,15 @@ public record ServerContext(
 
     public DiskHealth measureDiskHealth() {
         return DiskHealth.classifyCallAge(platform.dataDirectory().measureOldestCallNanos());
+    }
+
+    /**
+     * Returns whether a leader may log byteCount bytes. A write that was admitted before the disk became full is logged up to four
+     * times, and must not use the part of the reserve that elections need, because one waiting batch blocks the log of all groups.
+     */
+    public boolean hasLogSpace(int byteCount) {
+        return byteCount <= MAX_UNCHECKED_LOG_BYTES
+                || byteCount <= platform.dataDirectory().getSpace().freeBytes();
     }
 
     /** Returns the bound on each queue of a replica. */

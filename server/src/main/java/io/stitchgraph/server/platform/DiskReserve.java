@@ -33,6 +33,7 @@ public final class DiskReserve {
     private static final long MIN_BYTES = 1 << 20;
     private static final long MAX_BYTES = 32 << 20;
     private static final int DISK_DIVISOR = 16;
+    private static final int START_DIVISOR = 4;
     private static final Duration REFILL_PERIOD = Duration.ofSeconds(5);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -47,6 +48,10 @@ public final class DiskReserve {
     private final InodeReserve inodeReserve;
     private final long fullBytes;
     private volatile long sizeBytes;
+
+    /** The part that only the next process may use, so that its start finds space. */
+    private long startBytes;
+
     private final AtomicInteger waitingCallCount = new AtomicInteger();
 
     private DiskReserve(Path dataPath, int serverCountOnMachine) throws IOException {
@@ -57,6 +62,7 @@ public final class DiskReserve {
         long shareBytes = Math.min(directory.getTotalSpace() / DISK_DIVISOR, MAX_BYTES) / serverCountOnMachine;
         fullBytes = Math.max(shareBytes, MIN_BYTES);
         sizeBytes = channel.size();
+        updateStartBytes();
     }
 
     /** Opens the reserve of a locked data directory for all file calls of this process, and fills it if space allows. */
@@ -109,6 +115,12 @@ public final class DiskReserve {
         } catch (IOException exception) {
             LOGGER.warn("Cannot fill {}: {}", path, exception.getMessage());
         }
+        updateStartBytes();
+    }
+
+    /** A smaller reserve suffices for only one start, which is this one. */
+    private synchronized void updateStartBytes() {
+        startBytes = sizeBytes < MIN_BYTES ? 0 : sizeBytes / START_DIVISOR;
     }
 
     /** Returns the part of the reserve that bans may use up. The other half is for elections and starts. */
@@ -174,17 +186,18 @@ public final class DiskReserve {
     }
 
     private synchronized boolean releaseStep() {
-        if (sizeBytes == 0) {
+        if (sizeBytes <= startBytes) {
             return false;
         }
+        long newSizeBytes = Math.max(startBytes, sizeBytes - STEP_BYTES);
         try {
-            channel.truncate(Math.max(0, sizeBytes - STEP_BYTES));
+            channel.truncate(newSizeBytes);
         } catch (IOException exception) {
             // A copy-on-write file system needs free space for this too.
             LOGGER.warn("Cannot truncate {}: {}", path, exception.getMessage());
             return false;
         }
-        sizeBytes = Math.max(0, sizeBytes - STEP_BYTES);
+        sizeBytes = newSizeBytes;
         return true;
     }
 

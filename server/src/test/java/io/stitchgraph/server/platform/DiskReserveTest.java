@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
 class DiskReserveTest {
@@ -45,9 +44,6 @@ class DiskReserveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "the log's writes may take the whole reserve, so that the next start waits for space")
     void keepsPartOfTheReserveForAStart(@TempDir Path path) throws Exception {
         DiskReserve reserve = DiskReserve.install(path, 1);
         var isFull = new AtomicBoolean(true);

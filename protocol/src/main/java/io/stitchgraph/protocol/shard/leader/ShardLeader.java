@@ -171,7 +171,7 @@ public final class ShardLeader {
     }
 
     public void handleAppend(Caller caller, GroupRequest.Append append) {
-        if (admitCall(caller)) {
+        if (admitCall(caller) && admitBytes(caller, append.batch().estimateByteCount())) {
             shipping.findFullDestination(append.batch().edges())
                     .ifPresentOrElse(
                             destinationId -> caller.sendStatus(CallResponse.Status.OUTBOX_FULL, destinationId),
@@ -180,7 +180,7 @@ public final class ShardLeader {
     }
 
     public void handleShipment(Caller caller, Shipment shipment) {
-        if (admitCall(caller) && admitStoreWrite(caller)) {
+        if (admitCall(caller) && admitStoreWrite(caller) && admitBytes(caller, shipment.edges().length())) {
             shipping.receiveShipment(caller, shipment);
         }
     }
@@ -304,6 +304,14 @@ public final class ShardLeader {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
         }
         return hasCapacity;
+    }
+
+    private boolean admitBytes(Caller caller, int byteCount) {
+        boolean hasSpace = context.hasLogSpace(byteCount);
+        if (!hasSpace) {
+            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
+        }
+        return hasSpace;
     }
 
     private void queueWrite(Caller caller, WriteBatch batch) {
