@@ -27,7 +27,7 @@ disagreeing clocks by the leader's own provisional time, so a leader that was ah
 ## Before the finalization
 
 Offsets cannot be logged, and a jump in the samples looks like a time without writes. Waiting for the finalization would stop every purge. Trusting only the leader's own term would stop them whenever leaders change more often than
-`historyDays`. A leader therefore distrusts the last hour of samples for its first hour. An error that lasts longer than that, across a change of the leader, can still delete early.
+`historyDays`. At first a leader distrusted the last hour of samples for its first hour, and the finalization took all ages as true. That [deleted early](bugs/clock-error-around-finalization.md), so now no gap between samples counts for more than an hour.
 
 ## Cost
 

@@ -12,8 +12,9 @@ was the highest and its directory is gone from the cluster's. Its old process is
 
 **Cost.** None.
 
-**Open.** No later release can tell such an id from an unused one: only the epoch has changed, and moves change it too. Skipping as many
-ids as the epoch allows was rejected, because every upgraded cluster that ever moved a replica would get unpredictable ids. Stop the
-old process before you add a server.
+**The number can return.** No later release can tell such an id from an unused one: only the epoch has changed, and moves change it too. Skipping as many
+ids as the epoch allows was rejected, because every upgraded cluster that ever moved a replica would get unpredictable ids.
 
-**Tests.** `RemovedIdsTest`, in which `refusesIdThatWasAddedAndRemovedWithoutRecord` is expected to fail.
+Since 0.6.0 that reuse is harmless. A process of 0.3.0 cannot connect, and the [migration](../migration.md) has given its stamp only to the servers of the placement, so the old directory is refused under any later release.
+
+**Tests.** `RemovedIdsTest`, and `MigrationTest.refusesOldDirectoryOfServerWhoseIdIsUsedAgain`, which replaces an expected failure that demanded the refusal of the number.

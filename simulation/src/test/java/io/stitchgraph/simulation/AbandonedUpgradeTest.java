@@ -1,5 +1,7 @@
 package io.stitchgraph.simulation;
 
+import io.stitchgraph.replication.LogPosition;
+import java.util.function.Supplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.provider.CsvSource;
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
@@ -215,6 +217,25 @@ class AbandonedUpgradeTest {
                 .filteredOn(replica -> replica.groupId() == 0)
                 .singleElement()
                 .satisfies(replica -> assertThat(replica.waitReason()).startsWith("diverged"));
+    }
+
+    /** Release 0.6.0 could not read such a position after a rollback. */
+    @Test
+    void beginsChecksumsWithTheFirstWriteAfterTheFinalization() {
+        script = ScriptedCluster.createBeforeFinalization(1, 3, 1);
+        Supplier<List<Integer>> checksums = () -> FOUNDER_IDS.stream()
+                .map(id -> script.getReplica(id, 0).getReplica().getLogTail().last().checksum())
+                .distinct()
+                .toList();
+        writeEdges(List.of("before"));
+        assertThat(checksums.get()).containsExactly(LogPosition.NO_CHECKSUM);
+
+        script.finalizeUpgrade();
+        script.runFor(Duration.ofSeconds(2));
+        writeEdges(List.of("after"));
+        script.runFor(Duration.ofSeconds(2));
+
+        assertThat(checksums.get()).hasSize(1).doesNotContain(LogPosition.NO_CHECKSUM);
     }
 
     private static List<String> createKeys(String prefix, int keyCount) {

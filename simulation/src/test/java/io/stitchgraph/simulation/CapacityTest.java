@@ -1,5 +1,6 @@
 package io.stitchgraph.simulation;
 
+import io.stitchgraph.replication.Replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ErrorCode;
@@ -228,6 +229,25 @@ class CapacityTest {
         script.getServer(1).crash();
         script.runFor(Duration.ofSeconds(30));
         return script.client.waitForCall(script.sendFreshRead(0, "card:1"));
+    }
+
+    /** The gateways learn of full disks only from the root's next summary. */
+    @Test
+    void logsNoLargeWriteThatWasAdmittedBeforeTheDisksFilled() {
+        script = new ScriptedCluster(1, 3, 1);
+        List<History.TextEdge> edges = IntStream.range(0, 500)
+                .mapToObj(index -> new History.TextEdge("account:" + "0".repeat(200) + index, "card:1", "link"))
+                .toList();
+        Replica leader = script.getReplica(script.getLeaderId(0), 0).getReplica();
+        long lastIndex = leader.getLogTail().last().index();
+
+        script.cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().setFreeBytes(0));
+        script.client.waitForCall(script.client.writeEdges(0, edges, List.of(), 300));
+        assertThat(leader.getLogTail().last().index()).isEqualTo(lastIndex);
+
+        setFreeBytes(2L << 30);
+        script.client.retryCall(() -> script.client.writeEdges(0, edges, List.of(), TIMEOUT_MILLIS));
+        script.recoverAndAudit();
     }
 
     private void setFreeBytes(long byteCount) {

@@ -292,16 +292,43 @@ class ClockStepTest {
     @Test
     void countsTheAgeThatVersionsHaveAtTheFinalization() {
         var clocks = ScriptedClocks.create(false);
-        List<Write> writes = createOldHistory(clocks);
-        clocks.setDuration(ofDays(30), EDGE_LIFETIME_DAYS, HISTORY_DAYS);
-
+        List<Write> writes = new ArrayList<>();
+        for (int index = 0; index <= 56; index++) {
+            clocks.restartAll(Duration.ofMinutes(55), ZERO);
+            writes.add(clocks.writeForSeconds(1));
+            clocks.writeForSeconds(1);
+        }
         clocks.script.finalizeUpgrade();
+        clocks.setDuration(ofDays(1), EDGE_LIFETIME_DAYS, HISTORY_DAYS);
+
         clocks.script.runFor(ofSeconds(15));
 
+        // The write at index 29 is the last one that is due. The bound on its age is up to two hours too low.
         assertThat(clocks.hasEdge(writes.getFirst())).isFalse();
-        assertThat(clocks.getOldestVersion())
-                .isGreaterThanOrEqualTo(writes.getFirst().version());
-        assertKept(clocks, writes.subList(1, writes.size()));
+        assertThat(clocks.getOldestVersion()).isGreaterThanOrEqualTo(writes.get(27).version());
+        assertKept(clocks, writes.subList(30, writes.size()));
+    }
+
+    /** Before the finalization, the log cannot tell these starts from ones after a downtime of 40 days. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void deletesNothingByALastingErrorAroundTheFinalization(boolean finalizes) {
+        var clocks = ScriptedClocks.create(false);
+        clocks.setDuration(ofDays(30), EDGE_LIFETIME_DAYS, HISTORY_DAYS);
+        Write write = clocks.writeForSeconds(2);
+        clocks.restartAll(ofSeconds(5), ofDays(40));
+        clocks.writeForSeconds(2);
+        if (finalizes) {
+            clocks.script.finalizeUpgrade();
+        }
+        for (int minute = 0; minute < (finalizes ? 1 : 65); minute++) {
+            clocks.script.runFor(ofSeconds(61));
+            clocks.writeEdge();
+        }
+        clocks.restartRootLeader();
+        clocks.writeForSeconds(5);
+
+        assertKept(clocks, List.of(write));
     }
 
     @Test

@@ -190,6 +190,31 @@ class MigrationTest {
         checkEqualStamps();
     }
 
+    /** Release 0.3.0 kept no record of a server that it added and removed, as the founders' earlier copies have none. */
+    @Test
+    void refusesOldDirectoryOfServerWhoseIdIsUsedAgain() {
+        int reusedId = 3;
+        writeToEveryShard(script, "kept");
+        script.runFor(Duration.ofSeconds(2));
+        List<Runnable> rollbacks = FOUNDER_IDS.stream()
+                .map(id -> script.getServer(id).createRollback())
+                .toList();
+        script.addServer(reusedId);
+        rollbacks.forEach(Runnable::run);
+        removeStamps();
+        Runnable oldDirectory = script.getServer(reusedId).createRollback();
+        wipeServer(reusedId);
+        startServers(FOUNDER_IDS);
+        script.addServer(reusedId);
+        writeToEveryShard(script, "new");
+
+        oldDirectory.run();
+        startServers(List.of(reusedId));
+
+        checkRefusal(List.of(reusedId), "has finished a migration without the data directory of server 3");
+        assertThat(script.readNode(0, "target").size()).isEqualTo(2 * SHARD_COUNT + 1);
+    }
+
     /** The cluster is migrated, rolled back to the copies, and migrated again. */
     @Test
     void ignoresDirectoryOfEarlierMigration() {

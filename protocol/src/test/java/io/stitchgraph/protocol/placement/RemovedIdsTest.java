@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RemovedIdsTest {
     @Test
@@ -21,22 +20,6 @@ class RemovedIdsTest {
 
         assertThatThrownBy(() -> PlacementPlanner.applyChange(
                         remaining, addition, Set.of(), ClusterSettings.createDefault(1, 2, servers)))
-                .hasMessageContaining(PlacementPlanner.REMOVED_ID_MESSAGE);
-    }
-
-    /** The founding servers and the placement are all that release 0.3.0 leaves after it has added and removed server 3. */
-    @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "release 0.3.0 stored nothing that tells a removed id from one that was never used")
-    void refusesIdThatWasAddedAndRemovedWithoutRecord() {
-        List<ServerAddress> servers = createServers();
-        ClusterSettings settings = ClusterSettings.createDefault(1, 2, servers.subList(0, 3));
-        Placement founding = PlacementPlanner.createFoundingPlacement(settings);
-        var remaining = new Placement(6, founding.servers(), List.of(), founding.root(), founding.shards());
-        var addition = new PlacementChange.AddServer(servers.getLast());
-
-        assertThatThrownBy(() -> PlacementPlanner.applyChange(remaining, addition, Set.of(), settings))
                 .hasMessageContaining(PlacementPlanner.REMOVED_ID_MESSAGE);
     }
 

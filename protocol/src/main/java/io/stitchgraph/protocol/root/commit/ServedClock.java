@@ -48,8 +48,7 @@ final class ServedClock {
     /** The first served time of this term. Its downtime, if any, lies just before. */
     private final long termStartMillis;
 
-    /** Before cluster version 7: a logged time that later ones have followed for {@link #PROBATION}, or 0. */
-    private final long settledMillis;
+    private final FoldedAges foldedAges = new FoldedAges();
 
     private ClockOffsets offsets;
 
@@ -70,9 +69,6 @@ final class ServedClock {
 
     /** The sum of the steps that this term has seen and folded, which no deletion counts. */
     private long foldedMillis;
-
-    /** The largest gap between folded samples that the clocks have contradicted in this term, which no deletion counts either. */
-    private long doubtedMillis;
 
     /** How far the last median was ahead of the cluster's time. */
     private long medianStepMillis;
@@ -103,7 +99,6 @@ final class ServedClock {
         updateNanos = termStartNanos;
         ownMillis = clock.readOwnMillis();
         reading = new ClusterClock.Reading(ownMillis, Support.UNKNOWN);
-        settledMillis = isFinalized() ? 0 : findSettledMillis(state.getTimes().getSamples());
     }
 
     long getServedMillis() {
@@ -135,16 +130,27 @@ final class ServedClock {
 
     /** Returns the last served time that is durationMillis ago by both the monotonic clocks and the wall clock. */
     long computeCutoffMillis(long durationMillis) {
-        long termMillis = (updateNanos - termStartNanos) / MILLISECOND;
-        boolean isSettled = isFinalized() || termMillis >= Math.min(durationMillis, PROBATION.toMillis());
-        long cutoffMillis =
-                (isSettled ? Math.min(servedMillis, monotonicMillis) : settledMillis + termMillis) - durationMillis;
-        long decreaseMillis = Math.max(
+        long cutoffMillis = computeMonotonicCutoffMillis(durationMillis);
+        cutoffMillis -= Math.max(
                 offsets.sumDecreasesMillis(cutoffMillis),
                 offsets.undoCorrection(servedMillis).sumDecreasesMillis(cutoffMillis));
-        cutoffMillis -= Math.max(Math.max(foldedMillis, doubtedMillis), decreaseMillis);
         long epochMillis = offsets.toEpochMillis(monotonicMillis) + medianStepMillis;
         return cutoffMillis - Math.max(0, offsets.toEpochMillis(cutoffMillis) - (epochMillis - durationMillis));
+    }
+
+    /** Only the times since the finalization, and those of this term, are known to have no uncounted step. */
+    private long computeMonotonicCutoffMillis(long durationMillis) {
+        long nowMillis = Math.min(servedMillis, monotonicMillis);
+        long finalizationMillis = state.getTimes().getFinalizationMillis();
+        long foldedEndMillis = finalizationMillis == 0 ? nowMillis : Math.min(finalizationMillis, nowMillis);
+        if (nowMillis - foldedEndMillis >= durationMillis) {
+            return nowMillis - durationMillis;
+        }
+        long cutoffMillis = foldedAges.findCutoffMillis(
+                state.getTimes().getSamples(), foldedEndMillis, nowMillis - foldedEndMillis, durationMillis, updateNanos);
+        return (updateNanos - termStartNanos) / MILLISECOND >= durationMillis
+                ? Math.max(cutoffMillis, nowMillis - durationMillis - foldedMillis)
+                : cutoffMillis;
     }
 
     /** Returns an upper bound on the monotonic time since the served time earlierMillis of this term. */
@@ -340,7 +346,6 @@ final class ServedClock {
         if (!hasReturned && startMillis + epochMillis - monotonicMillis < offsets.toEpochMillis(before.epochMillis())) {
             return false;
         }
-        doubtedMillis = Math.max(doubtedMillis, hasReturned ? 0 : behindMillis);
         long overruledMillis = servedMillis - startMillis - behindDurationMillis;
         if (!hasReturned && behindDurationMillis < overruledMillis + (isFinalized() ? 0 : PROBATION.toMillis())) {
             return false;
@@ -357,7 +362,7 @@ final class ServedClock {
             return false;
         }
         foldedMillis = Math.max(0, foldedMillis - (monotonicMillis - minMillis));
-        doubtedMillis = Math.max(0, doubtedMillis - (monotonicMillis - minMillis));
+        foldedAges.clearCache();
         behindDurationMillis = minMillis - epochMillis;
         servedMillis = minMillis;
         monotonicMillis = minMillis;
@@ -374,15 +379,5 @@ final class ServedClock {
             monotonicMillis += jumpMillis;
             offsets = ClockOffsets.NONE;
         }
-    }
-
-    /** Each step goes back by a minute or across one gap, so a jump of any size counts as a minute. */
-    private static long findSettledMillis(TimeSamples samples) {
-        VersionTime sample = samples.getLast();
-        for (long stepCount = 0; sample != null && stepCount < PROBATION.toMinutes(); stepCount++) {
-            sample = samples.findVersion(
-                    sample.epochMillis() - Duration.ofMinutes(1).toMillis());
-        }
-        return sample == null ? 0 : sample.epochMillis();
     }
 }
