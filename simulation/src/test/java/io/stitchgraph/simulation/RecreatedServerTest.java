@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server stops cleanly and returns without its marker, as a recreated pod does. */
 @Tag("slow")
@@ -78,12 +77,9 @@ final class RecreatedServerTest {
         script.recoverAndAudit();
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "the marker and the remaining replica confirm the old disk, and both commit an entry that the newest log lacks",
-            withExceptions = ViolationError.class)
-    void recoversFromReturnToEarlierMachineAfterRootHasStoodInForRemainingReplica() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoversFromReturnToEarlierMachineAfterRootHasStoodInForRemainingReplica(boolean changesRootLeader) {
         returnToOldDiskAfterWitness(serverId -> {
             script.getServer(serverId).moveToOtherMachine();
             return () -> {
@@ -91,6 +87,9 @@ final class RecreatedServerTest {
                 script.cluster.startServer(serverId);
             };
         });
+        if (changesRootLeader) {
+            script.getServer(script.getLeaderId(ROOT)).crash();
+        }
         script.recoverAndAudit();
     }
 

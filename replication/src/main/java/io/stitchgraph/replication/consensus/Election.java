@@ -1,5 +1,6 @@
 package io.stitchgraph.replication.consensus;
 
+import io.stitchgraph.replication.log.DiskState;
 import static io.stitchgraph.replication.Replica.NO_LEADER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -164,11 +165,12 @@ public final class Election {
 
     /**
      * Raft compares only the ends of two logs. A log from an abandoned history can end in a higher term than the group's,
-     * and must still not win with the vote of a replica whose committed entries it lacks.
+     * and must still not win with the vote of a replica whose committed entries it lacks. A disk that is known
+     * to be outdated may have committed them in a term that a witness has fenced. It keeps them, because it then diverges.
      */
     private boolean lacksCommittedEntryOf(int voterId) {
         Peers.Contact contact = context.peers.getContacts().get(voterId);
-        return contact != null && log.lacksPosition(contact.report().committed());
+        return contact != null && contact.report().diskState() != DiskState.LOST && log.lacksPosition(contact.report().committed());
     }
 
     public void sendMessage(int receiverId, Message message) {

@@ -97,8 +97,7 @@ public final class RootWitness {
             case REJOIN ->
                 context.send(
                         serverId,
-                        new WitnessMessage.Fenced(
-                                shardId, minTerms[shardId], leaderTerms[shardId] >= minTerms[shardId]));
+                        new WitnessMessage.Fenced(shardId, minTerms[shardId], hasLeaderAfterFence(shardId, hosts)));
             case TERM -> judgeSurvivors(replicaId, survivor.nonce(), List.of(survivor), hosts);
             case EVIDENCE -> {
                 statements.put(replicaId, new Statement(survivor, context.getNanoTime()));
@@ -112,6 +111,18 @@ public final class RootWitness {
                 }
             }
         }
+    }
+
+    /** A leader whose followers have all diverged reports no progress, so its statement must show that it has every write. */
+    private boolean hasLeaderAfterFence(int shardId, List<Integer> hosts) {
+        ShardBacklog backlog = state.getBacklog(shardId);
+        return leaderTerms[shardId] >= minTerms[shardId]
+                || hosts.stream()
+                        .map(hostId -> findSurvivor(new ReplicaId(shardId, hostId)))
+                        .anyMatch(survivor -> survivor != null
+                                && survivor.last().term() >= minTerms[shardId]
+                                && backlog.isCoveredByLog(survivor.last(), survivor.loggedCutIndex())
+                                && backlog.hasDeltasAfter(survivor.historyVersion()));
     }
 
     /** The hosts also include the targets of a move, which vote only once the log says so. */

@@ -113,7 +113,10 @@ public final class WitnessClient {
 
     private void runRound() {
         // A replica that has missed a membership change can have a majority of the old voters, and yet no leader.
-        boolean isServing = replica.hasMajorityContact() && replica.getLeaderId() != Replica.NO_LEADER;
+        // Diverged followers are in contact with their leader, but accept none of its entries.
+        boolean isServing = replica.hasMajorityContact()
+                && replica.getLeaderId() != Replica.NO_LEADER
+                && (replica.getLeaderId() != context.serverId() || replica.hasCommittedInCurrentTerm());
         outageRoundCount = isServing ? 0 : outageRoundCount + 1;
         if (replica.hasDiverged()) {
             sendStatement(Need.REJOIN);
