@@ -53,6 +53,9 @@ public final class HistoryComparison {
 
     private int prefixRoundCount;
 
+    /** Once the labels are in use, only a difference stops that, and a change of the voters does not. */
+    private boolean wasPlausible;
+
     public HistoryComparison(ServerContext context, int shardId, Replica replica, DeltaFollower follower) {
         this.context = context;
         this.shardId = shardId;
@@ -128,6 +131,9 @@ public final class HistoryComparison {
     }
 
     private void runRound() {
+        if (loadedVersion == 0) {
+            return;
+        }
         if (isMajority(listVoters(Result.EQUAL, Result.EQUAL_PREFIX, Result.UNKNOWN))) {
             prefixRoundCount++;
         }
@@ -148,7 +154,8 @@ public final class HistoryComparison {
         if (isMajority(listVoters(Result.EQUAL)) || (isPlausible && listVoters(Result.EQUAL_PREFIX).isEmpty())) {
             loadedVersion = 0;
             follower.setComparisonWait(null);
-        } else if (isPlausible) {
+        } else if (isPlausible || (wasPlausible && differingIds.isEmpty())) {
+            wasPlausible = true;
             follower.setComparisonWait(null);
         } else if (differingIds.isEmpty()) {
             follower.setComparisonWait("comparing its labels with those of the other voters");
