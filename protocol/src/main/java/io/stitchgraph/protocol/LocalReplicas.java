@@ -1,11 +1,10 @@
 package io.stitchgraph.protocol;
 
-import io.stitchgraph.protocol.api.ClusterVersionRange;
-import io.stitchgraph.protocol.upgrade.MinVersionStore;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Membership;
 import io.stitchgraph.platform.MemoryBudget;
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.RootLink;
@@ -21,6 +20,7 @@ import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.protocol.shard.label.LabelResources;
 import io.stitchgraph.protocol.upgrade.LocalData;
+import io.stitchgraph.protocol.upgrade.MinVersionStore;
 import io.stitchgraph.replication.ElectionHints;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
@@ -105,7 +105,10 @@ final class LocalReplicas implements LocalData {
         this.rootLink = rootLink;
         this.groupCaller = groupCaller;
         Directory dataDirectory = context.platform().dataDirectory();
-        comparesHistories = new MinVersionStore(dataDirectory).openRange(ClusterVersionRange.SUPPORTED).min() >= ClusterVersionRange.RELEASE_070;
+        comparesHistories = new MinVersionStore(dataDirectory)
+                        .openRange(ClusterVersionRange.SUPPORTED)
+                        .min()
+                >= ClusterVersionRange.RELEASE_070;
         dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
         scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
         historyDirectory = dataDirectory.openDirectory(HISTORY_DIRECTORY);

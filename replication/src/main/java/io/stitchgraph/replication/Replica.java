@@ -1,7 +1,7 @@
 package io.stitchgraph.replication;
 
-import java.util.OptionalInt;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;

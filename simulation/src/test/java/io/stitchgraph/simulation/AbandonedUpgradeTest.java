@@ -1,9 +1,5 @@
 package io.stitchgraph.simulation;
 
-import io.stitchgraph.replication.LogPosition;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static io.stitchgraph.simulation.RestoredDisksTest.copyDisks;
 import static io.stitchgraph.simulation.RestoredDisksTest.restoreDisks;
@@ -13,12 +9,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -224,7 +224,11 @@ class AbandonedUpgradeTest {
     void beginsChecksumsWithTheFirstWriteAfterTheFinalization() {
         script = ScriptedCluster.createBeforeFinalization(1, 3, 1);
         Supplier<List<Integer>> checksums = () -> FOUNDER_IDS.stream()
-                .map(id -> script.getReplica(id, 0).getReplica().getLogTail().last().checksum())
+                .map(id -> script.getReplica(id, 0)
+                        .getReplica()
+                        .getLogTail()
+                        .last()
+                        .checksum())
                 .distinct()
                 .toList();
         writeEdges(List.of("before"));

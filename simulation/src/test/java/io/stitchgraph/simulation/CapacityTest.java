@@ -1,9 +1,9 @@
 package io.stitchgraph.simulation;
 
-import io.stitchgraph.replication.Replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.replication.Replica;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
 import java.util.List;
@@ -241,7 +241,9 @@ class CapacityTest {
         Replica leader = script.getReplica(script.getLeaderId(0), 0).getReplica();
         long lastIndex = leader.getLogTail().last().index();
 
-        script.cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().setFreeBytes(0));
+        script.cluster
+                .getServerIds()
+                .forEach(id -> script.getServer(id).getDisk().setFreeBytes(0));
         script.client.waitForCall(script.client.writeEdges(0, edges, List.of(), 300));
         assertThat(leader.getLogTail().last().index()).isEqualTo(lastIndex);
 

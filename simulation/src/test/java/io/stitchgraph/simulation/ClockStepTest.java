@@ -305,7 +305,8 @@ class ClockStepTest {
 
         // The write at index 29 is the last one that is due. The bound on its age is up to two hours too low.
         assertThat(clocks.hasEdge(writes.getFirst())).isFalse();
-        assertThat(clocks.getOldestVersion()).isGreaterThanOrEqualTo(writes.get(27).version());
+        assertThat(clocks.getOldestVersion())
+                .isGreaterThanOrEqualTo(writes.get(27).version());
         assertKept(clocks, writes.subList(30, writes.size()));
     }
 

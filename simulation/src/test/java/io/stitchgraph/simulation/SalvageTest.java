@@ -1,7 +1,5 @@
 package io.stitchgraph.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.stitchgraph.simulation.ForcedVerificationTest.restartServers;
 import static io.stitchgraph.simulation.ForcedVerificationTest.startAndForce;
 import static io.stitchgraph.simulation.ForcedVerificationTest.wipeServers;
@@ -27,6 +25,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -151,7 +151,8 @@ class SalvageTest {
         script.runFor(Duration.ofSeconds(5));
         assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);
 
-        List.of(followerIds.getFirst(), holderId).forEach(id -> script.getServer(id).crash());
+        List.of(followerIds.getFirst(), holderId)
+                .forEach(id -> script.getServer(id).crash());
         List.of(followerIds.getFirst(), holderId).forEach(script.cluster::startServer);
         script.runFor(Duration.ofSeconds(10));
         assertThat(readSalvage(script, gatewayId, 0, ReadMode.FRESH)).isEqualTo(expected);

@@ -46,7 +46,8 @@ public sealed interface ReplicaMessage extends Message {
     }
 
     /** The answer to {@link ChecksumQuery}. checksum is null if a gap or a retention hides it. */
-    record ChecksumAnswer(int shardId, long version, @Nullable Long checksum) implements ReplicaMessage {
+    record ChecksumAnswer(
+            int shardId, long version, @Nullable Long checksum) implements ReplicaMessage {
         static ChecksumAnswer decode(ByteReader reader) {
             return new ChecksumAnswer(
                     reader.readVarint32(), reader.readVarint(), reader.readBoolean() ? reader.readLong() : null);

@@ -24,9 +24,13 @@ public record SalvagedWrites(List<VersionedEdge> edges, List<BanChange> banChang
     /** Returns these writes with version for every edge and bare node. */
     public SalvagedWrites withVersion(long version) {
         return new SalvagedWrites(
-                edges.stream().map(edge -> new VersionedEdge(edge.edge(), version)).toList(),
+                edges.stream()
+                        .map(edge -> new VersionedEdge(edge.edge(), version))
+                        .toList(),
                 banChanges,
-                bareNodes.stream().map(node -> new BareNode(node.key(), version)).toList());
+                bareNodes.stream()
+                        .map(node -> new BareNode(node.key(), version))
+                        .toList());
     }
 
     public static SalvagedWrites decode(ByteReader reader) {

@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.shard;
 
-import io.stitchgraph.protocol.shard.recovery.HistoryComparison;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.label.LabelIndex;
@@ -44,6 +43,7 @@ import io.stitchgraph.protocol.shard.read.RankingScanner;
 import io.stitchgraph.protocol.shard.read.SalvageScan;
 import io.stitchgraph.protocol.shard.read.ShardReader;
 import io.stitchgraph.protocol.shard.read.ShardScanner;
+import io.stitchgraph.protocol.shard.recovery.HistoryComparison;
 import io.stitchgraph.protocol.shard.recovery.ShardRecoveryCheck;
 import io.stitchgraph.protocol.shard.recovery.ShardSupervisor;
 import io.stitchgraph.protocol.shard.recovery.WitnessClient;
@@ -547,7 +547,9 @@ public final class ShardReplica implements StateMachine {
     }
 
     private boolean canServeDeltas() {
-        return replica.isInGroupHistory() && hasLoadedLabels() && follower.getGuard().getComparisonWait() == null;
+        return replica.isInGroupHistory()
+                && hasLoadedLabels()
+                && follower.getGuard().getComparisonWait() == null;
     }
 
     private void startComparison() {

@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.upgrade;
 
-import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
@@ -8,6 +7,7 @@ import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.MessageRouter;
 import io.stitchgraph.protocol.message.UpgradeMessage;
+import io.stitchgraph.replication.host.ReplicationHost;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;

@@ -227,7 +227,9 @@ public final class ArchiveFetcher {
                 queue.removeFirst();
             }
             EntryRange range = queue.isEmpty() ? null : queue.getFirst().skipThrough(commitIndex);
-            if (range != null && log.containsPosition(range.previous()) && !log.hasOtherContent(range.previous(), range.entries())) {
+            if (range != null
+                    && log.containsPosition(range.previous())
+                    && !log.hasOtherContent(range.previous(), range.entries())) {
                 queue.removeFirst();
                 core.handleAppendRequest(
                         core.getLeaderId(),

@@ -1,6 +1,5 @@
 package io.stitchgraph.replication.consensus;
 
-import io.stitchgraph.replication.log.DiskState;
 import static io.stitchgraph.replication.Replica.NO_LEADER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -9,6 +8,7 @@ import io.stitchgraph.replication.ElectionHints;
 import io.stitchgraph.replication.checkpoint.StateMachineDriver;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.group.Peers;
+import io.stitchgraph.replication.log.DiskState;
 import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.Heartbeat;
 import io.stitchgraph.replication.message.Message;
@@ -170,7 +170,9 @@ public final class Election {
      */
     private boolean lacksCommittedEntryOf(int voterId) {
         Peers.Contact contact = context.peers.getContacts().get(voterId);
-        return contact != null && contact.report().diskState() != DiskState.LOST && log.lacksPosition(contact.report().committed());
+        return contact != null
+                && contact.report().diskState() != DiskState.LOST
+                && log.lacksPosition(contact.report().committed());
     }
 
     public void sendMessage(int receiverId, Message message) {

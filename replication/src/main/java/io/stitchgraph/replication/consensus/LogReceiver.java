@@ -44,7 +44,9 @@ public final class LogReceiver {
 
     /** Handles a request from the leader of the current term. */
     public void handleRequest(int leaderId, AppendRequest request) {
-        if (request.kind() == AppendKind.DIVERGED || replacesCommittedEntry(request) || log.hasOtherContent(request.previous(), request.entries())) {
+        if (request.kind() == AppendKind.DIVERGED
+                || replacesCommittedEntry(request)
+                || log.hasOtherContent(request.previous(), request.entries())) {
             divergedTerm = request.term();
         } else if (request.term() > divergedTerm
                 && request.previous().index() >= log.getCommitIndex()

@@ -1,9 +1,5 @@
 package io.stitchgraph.replication.consensus;
 
-import io.stitchgraph.replication.group.Peers;
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.OptionalInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +7,7 @@ import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.group.PeerMonitor;
+import io.stitchgraph.replication.group.Peers;
 import io.stitchgraph.replication.log.Entry;
 import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.Heartbeat;
@@ -19,8 +16,11 @@ import io.stitchgraph.replication.message.Message.AppendRequest;
 import io.stitchgraph.replication.message.Message.AppendResponse;
 import io.stitchgraph.replication.raft.RaftCore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;

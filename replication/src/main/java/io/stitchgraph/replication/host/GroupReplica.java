@@ -1,7 +1,5 @@
 package io.stitchgraph.replication.host;
 
-import java.util.OptionalInt;
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.replication.ElectionHints;
@@ -45,8 +43,10 @@ import io.stitchgraph.replication.message.Message.VoteResponse;
 import io.stitchgraph.replication.raft.RaftCore;
 import io.stitchgraph.replication.verification.DiskVerifier;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;

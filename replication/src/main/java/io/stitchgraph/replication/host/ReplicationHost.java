@@ -153,11 +153,14 @@ public final class ReplicationHost {
             return false;
         }
         Checkpoint committed = log.createCheckpoint("", log.getCommitIndex());
-        return summary.conflictsWith(committed.position()) || committed.conflictsWith(summary.position()) || hasOtherContent(log, summary);
+        return summary.conflictsWith(committed.position())
+                || committed.conflictsWith(summary.position())
+                || hasOtherContent(log, summary);
     }
 
     private static boolean hasOtherContent(GroupLog log, Checkpoint summary) {
-        return log.hasOtherContentAt(summary.position()) || summary.termEnds().stream().anyMatch(log::hasOtherContentAt);
+        return log.hasOtherContentAt(summary.position())
+                || summary.termEnds().stream().anyMatch(log::hasOtherContentAt);
     }
 
     public FilePurge startPurge() {
@@ -187,7 +190,8 @@ public final class ReplicationHost {
             throw new IllegalArgumentException("foundingVoters=" + foundingVoters + " is empty or repeats an id");
         }
         GroupLog log = store.openLog(groupId, membership, services.serverId());
-        var replica = new GroupReplica(services, checkpoints, archives, log, machine, this::scheduleTick, () -> usesChecksums);
+        var replica = new GroupReplica(
+                services, checkpoints, archives, log, machine, this::scheduleTick, () -> usesChecksums);
         replicas.put(groupId, replica);
         scheduleTick(0);
         return replica;

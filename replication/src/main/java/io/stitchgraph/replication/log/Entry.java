@@ -1,12 +1,13 @@
 package io.stitchgraph.replication.log;
 
-import java.util.zip.CRC32C;
-import java.nio.ByteBuffer;
-import io.stitchgraph.replication.LogPosition;
 import static io.stitchgraph.replication.LogPosition.NO_CHECKSUM;
+
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Membership;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,10 @@ public record Entry(
             return new LogPosition(term, previous.index() + 1);
         }
         var crc = new CRC32C();
-        crc.update(ByteBuffer.allocate(2 * Integer.BYTES).putInt(previousChecksum).putInt(term).array());
+        crc.update(ByteBuffer.allocate(2 * Integer.BYTES)
+                .putInt(previousChecksum)
+                .putInt(term)
+                .array());
         if (payload != null) {
             crc.update(payload);
         } else if (membership != null) {

@@ -183,7 +183,8 @@ public final class GroupLog {
     public boolean hasOtherContentAt(LogPosition position) {
         return position.index() < base.index()
                 ? checkpoint.termEnds().stream().anyMatch(position::differsOnlyInContent)
-                : position.index() <= getLastIndex() && getPosition(position.index()).differsOnlyInContent(position);
+                : position.index() <= getLastIndex()
+                        && getPosition(position.index()).differsOnlyInContent(position);
     }
 
     /** Applies {@link #hasOtherContentAt} to previous, and to those of the entries after it that overlap this log. */
@@ -388,7 +389,11 @@ public final class GroupLog {
     }
 
     private void addSlot(Entry entry, long sequence) {
-        slots.add(new Slot(entry, entry.computePosition(getLastPosition()), getEndOffset(getLastIndex()) + entry.getByteCount(), sequence));
+        slots.add(new Slot(
+                entry,
+                entry.computePosition(getLastPosition()),
+                getEndOffset(getLastIndex()) + entry.getByteCount(),
+                sequence));
         if (entry.membership() != null) {
             membership = entry.membership();
             memberships.put(getLastIndex(), membership);

@@ -163,7 +163,9 @@ public final class RootLeader {
         if (report.toIndex() > queuedCutIndexes[report.shardId()] && stages.discardHeldReports(report)) {
             queuedCutIndexes[report.shardId()] = report.fromIndex();
         }
-        if (report.fromIndex() == queuedCutIndexes[report.shardId()] && !appender.isQueueFull() && context.hasLogSpace(report.changes().length())) {
+        if (report.fromIndex() == queuedCutIndexes[report.shardId()]
+                && !appender.isQueueFull()
+                && context.hasLogSpace(report.changes().length())) {
             queuedCutIndexes[report.shardId()] = report.toIndex();
             stages.enqueueReport(report);
             return;

@@ -147,7 +147,11 @@ final class ServedClock {
             return nowMillis - durationMillis;
         }
         long cutoffMillis = foldedAges.findCutoffMillis(
-                state.getTimes().getSamples(), foldedEndMillis, nowMillis - foldedEndMillis, durationMillis, updateNanos);
+                state.getTimes().getSamples(),
+                foldedEndMillis,
+                nowMillis - foldedEndMillis,
+                durationMillis,
+                updateNanos);
         return (updateNanos - termStartNanos) / MILLISECOND >= durationMillis
                 ? Math.max(cutoffMillis, nowMillis - durationMillis - foldedMillis)
                 : cutoffMillis;

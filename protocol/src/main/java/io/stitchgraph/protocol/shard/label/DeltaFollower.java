@@ -445,7 +445,10 @@ public final class DeltaFollower implements LabelStore.Listener, StageLoader.Lis
     }
 
     private boolean canFetch() {
-        return labels.isLoaded() && guard.getComparisonWait() == null && !guard.hasLostVersion() && !stageLoader.isActivating();
+        return labels.isLoaded()
+                && guard.getComparisonWait() == null
+                && !guard.hasLostVersion()
+                && !stageLoader.isActivating();
     }
 
     private void sendFetch() {

@@ -1,11 +1,11 @@
 package io.stitchgraph.protocol.shard.label;
 
-import org.jspecify.annotations.Nullable;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.metadata.ClusterMetadata;
 import io.stitchgraph.protocol.metadata.VersionGap;
 import io.stitchgraph.storage.history.DeltaBlock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,13 +51,18 @@ public final class HistoryGuard {
 
     /** Returns true if the metadata is recent enough to reveal a lost version, and reveals none. */
     public boolean isInRootHistory() {
-        return labels.isLoaded() && comparisonWait == null && view.getMetadata().coversVersion(view.getLatestVersion()) && !hasLostVersion();
+        return labels.isLoaded()
+                && comparisonWait == null
+                && view.getMetadata().coversVersion(view.getLatestVersion())
+                && !hasLostVersion();
     }
 
     /** Returns false if update is from a lost history, or could carry one across a gap. */
     boolean admitUpdate(ShardUpdate update) {
         boolean mayCrossGap = update.version() - labels.getLastBlock().version() >= VersionGap.MIN_DISTANCE / 2;
-        if ((mayCrossGap && !view.getMetadata().coversVersion(update.version())) || comparisonWait != null || hasLostVersion()) {
+        if ((mayCrossGap && !view.getMetadata().coversVersion(update.version()))
+                || comparisonWait != null
+                || hasLostVersion()) {
             return false;
         }
         ClusterMetadata metadata = view.getMetadata().content();

@@ -180,7 +180,9 @@ public final class ShardLeader {
     }
 
     public void handleShipment(Caller caller, Shipment shipment) {
-        if (admitCall(caller) && admitStoreWrite(caller) && admitBytes(caller, shipment.edges().length())) {
+        if (admitCall(caller)
+                && admitStoreWrite(caller)
+                && admitBytes(caller, shipment.edges().length())) {
             shipping.receiveShipment(caller, shipment);
         }
     }

@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.shard.read;
 
-import java.util.function.BooleanSupplier;
 import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
@@ -14,6 +13,7 @@ import io.stitchgraph.storage.edge.EdgeStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +29,12 @@ record SalvageFilter(ServerContext context, int shardId, GroupCaller groupCaller
      * @param hasFirstVersions whether each edge has the version of its first write, which a range of versions is tested against
      */
     void filterWrites(SalvagedWrites writes, boolean hasFirstVersions, Consumer<@Nullable SalvagedWrites> onDone) {
-        OptionalInt intactId = isSuspended(shardId) && context.view().getClusterVersion() >= ClusterVersionRange.RELEASE_070
-                ? IntStream.range(0, context.settings().shardCount())
-                        .filter(id -> !isSuspended(id))
-                        .findFirst()
-                : OptionalInt.empty();
+        OptionalInt intactId =
+                isSuspended(shardId) && context.view().getClusterVersion() >= ClusterVersionRange.RELEASE_070
+                        ? IntStream.range(0, context.settings().shardCount())
+                                .filter(id -> !isSuspended(id))
+                                .findFirst()
+                        : OptionalInt.empty();
         if (intactId.isEmpty()) {
             onDone.accept(writes);
             return;

@@ -166,7 +166,8 @@ public final class SalvageScan {
         filter.filterWrites(
                 SalvagedWrites.wrapEdges(slice.items()).withVersion(operations.getLoadVersion(operationId)),
                 /* hasFirstVersions= */ false,
-                kept -> sendWrites(kept == null ? null : kept.withVersion(Math.max(1, labelVersion)), next.toByteArray()));
+                kept -> sendWrites(
+                        kept == null ? null : kept.withVersion(Math.max(1, labelVersion)), next.toByteArray()));
     }
 
     private void readUnversionedBatch(long batchIndex) {

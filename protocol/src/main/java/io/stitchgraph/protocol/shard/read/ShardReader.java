@@ -112,7 +112,10 @@ public final class ShardReader {
     }
 
     boolean isServing() {
-        return replica.isVerified() && replica.hasMajorityContact() && log.isRestored() && follower.getGuard().getComparisonWait() == null;
+        return replica.isVerified()
+                && replica.hasMajorityContact()
+                && log.isRestored()
+                && follower.getGuard().getComparisonWait() == null;
     }
 
     /** Returns null unless this replica may answer, and has no history that the root lacks. */

@@ -1,7 +1,5 @@
 package io.stitchgraph.protocol.shard.read;
 
-import java.util.function.Function;
-import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BanNote;
 import io.stitchgraph.core.BareNode;
@@ -18,6 +16,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.GroupCaller;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BallRequest;
 import io.stitchgraph.protocol.message.Bytes;
@@ -40,6 +39,7 @@ import io.stitchgraph.storage.edge.RemovalRule;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,8 @@ public final class ShardScanner {
         this.banBarrier = banBarrier;
         runningScans = new RunningScans(context, shardId);
         hubScans = new HubScans(context);
-        salvageFilters = caller -> new SalvageFilter(context, shardId, groupCaller, runningScans.createAbandonmentTest(caller));
+        salvageFilters =
+                caller -> new SalvageFilter(context, shardId, groupCaller, runningScans.createAbandonmentTest(caller));
     }
 
     public void handleScan(Caller caller, GroupRequest.Scan scan) {
@@ -273,7 +274,9 @@ public final class ShardScanner {
         if (scan.getAfterVersion() > 0) {
             return scan.getAfterVersion();
         }
-        return scan.isSalvage() || scan.kind() == GroupRequest.Scan.Kind.SALVAGE_FILTER ? Long.MAX_VALUE : scan.version();
+        return scan.isSalvage() || scan.kind() == GroupRequest.Scan.Kind.SALVAGE_FILTER
+                ? Long.MAX_VALUE
+                : scan.version();
     }
 
     private boolean isExpired(long version) {
@@ -322,15 +325,17 @@ public final class ShardScanner {
     }
 
     private void scanUnshippedEdges(Caller caller, GroupRequest.Scan scan) {
-        Slice<VersionedEdge> slice =
-                new UnshippedEdges(log, context.partitioner(), (int) scan.label()).readSlice(scan.position(), scan.limit());
-        salvageFilters.apply(caller).filterWrites(
-                SalvagedWrites.wrapEdges(slice.items()),
-                /* hasFirstVersions= */ false,
-                kept -> sendSlice(
-                        caller,
-                        kept == null ? null : new Slice<>(kept.edges(), slice.nextPosition()),
-                        VersionedEdge::encode));
+        Slice<VersionedEdge> slice = new UnshippedEdges(log, context.partitioner(), (int) scan.label())
+                .readSlice(scan.position(), scan.limit());
+        salvageFilters
+                .apply(caller)
+                .filterWrites(
+                        SalvagedWrites.wrapEdges(slice.items()),
+                        /* hasFirstVersions= */ false,
+                        kept -> sendSlice(
+                                caller,
+                                kept == null ? null : new Slice<>(kept.edges(), slice.nextPosition()),
+                                VersionedEdge::encode));
     }
 
     private void scanSalvage(Caller caller, GroupRequest.Scan scan) {
@@ -347,7 +352,14 @@ public final class ShardScanner {
         SalvageScan.Position position = SalvageScan.Position.decode(scan.position(), current);
         if (position.snapshot().term() == current.term()
                 && position.snapshot().labelVersion() <= current.labelVersion()) {
-            new SalvageScan(log, follower.getLabels(), context.view().getOperations(), salvageFilters.apply(caller), position, callback).readSlice();
+            new SalvageScan(
+                            log,
+                            follower.getLabels(),
+                            context.view().getOperations(),
+                            salvageFilters.apply(caller),
+                            position,
+                            callback)
+                    .readSlice();
         } else {
             callback.accept(null);
         }

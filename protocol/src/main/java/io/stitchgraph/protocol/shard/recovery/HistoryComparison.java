@@ -151,7 +151,8 @@ public final class HistoryComparison {
         boolean hasWaited = prefixRoundCount > LATE_VOTER_ROUND_COUNT
                 || agreeingIds.size() == replica.getVoters().size();
         boolean isPlausible = differingIds.isEmpty() && isMajority(agreeingIds) && hasWaited;
-        if (isMajority(listVoters(Result.EQUAL)) || (isPlausible && listVoters(Result.EQUAL_PREFIX).isEmpty())) {
+        if (isMajority(listVoters(Result.EQUAL))
+                || (isPlausible && listVoters(Result.EQUAL_PREFIX).isEmpty())) {
             loadedVersion = 0;
             follower.setComparisonWait(null);
         } else if (isPlausible || (wasPlausible && differingIds.isEmpty())) {
@@ -160,14 +161,16 @@ public final class HistoryComparison {
         } else if (differingIds.isEmpty()) {
             follower.setComparisonWait("comparing its labels with those of the other voters");
         } else {
-            String reason = ("servers %s have other labels of shard %d for the same versions, so one side has data directories"
-                            + " from an abandoned run")
-                    .formatted(differingIds, shardId);
+            String reason =
+                    ("servers %s have other labels of shard %d for the same versions, so one side has data directories"
+                                    + " from an abandoned run")
+                            .formatted(differingIds, shardId);
             follower.setComparisonWait("unverified: " + reason + ". Save and empty those");
             if (isMajority(differingIds) && context.view().getDivergence() == null) {
                 context.view()
-                        .setDivergence("diverged: " + reason
-                                + ". Save this server's data directory, which may hold the only copy of acknowledged writes, and then empty it");
+                        .setDivergence(
+                                "diverged: " + reason
+                                        + ". Save this server's data directory, which may hold the only copy of acknowledged writes, and then empty it");
                 LOGGER.error("{}", context.view().getDivergence());
             }
         }
@@ -175,7 +178,8 @@ public final class HistoryComparison {
 
     private List<Integer> listVoters(Result... results) {
         return replica.getVoters().stream()
-                .filter(id -> resultsByServer.containsKey(id) && List.of(results).contains(resultsByServer.get(id)))
+                .filter(id ->
+                        resultsByServer.containsKey(id) && List.of(results).contains(resultsByServer.get(id)))
                 .toList();
     }
 

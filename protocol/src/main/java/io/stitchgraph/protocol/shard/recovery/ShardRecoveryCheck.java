@@ -1,16 +1,15 @@
 package io.stitchgraph.protocol.shard.recovery;
 
-import io.stitchgraph.protocol.message.ReplicaMessage.SalvageDelegation;
-import io.stitchgraph.protocol.api.ClusterVersionRange;
-import java.util.OptionalInt;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.api.ClusterVersionRange;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.RecoveryCheckMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage.HistoryProgress;
+import io.stitchgraph.protocol.message.ReplicaMessage.SalvageDelegation;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.VersionAssignment;
 import io.stitchgraph.protocol.placement.Placement;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -267,7 +267,8 @@ public final class ShardRecoveryCheck {
     /** A replica that returns after the suspension may have the lost writes. Waiting lets another leader repeat the check first. */
     private void delegateSalvage() {
         OptionalInt newerId = replica.preserveNewerLogs();
-        delegateId = context.view().getClusterVersion() >= ClusterVersionRange.RELEASE_070 ? newerId : OptionalInt.empty();
+        delegateId =
+                context.view().getClusterVersion() >= ClusterVersionRange.RELEASE_070 ? newerId : OptionalInt.empty();
         if (delegateId.isPresent() && failedRoundCount >= HISTORY_ROUND_COUNT) {
             context.send(delegateId.getAsInt(), new SalvageDelegation(shardId, term, labels.getVersion()));
         }
@@ -286,7 +287,10 @@ public final class ShardRecoveryCheck {
         return "shard %d %s %s at version=%d"
                 .formatted(
                         shardId,
-                        delegateId.isPresent() ? loss + " keep server " + delegateId.getAsInt() + " running, which has a newer log, and" : loss,
+                        delegateId.isPresent()
+                                ? loss + " keep server " + delegateId.getAsInt()
+                                        + " running, which has a newer log, and"
+                                : loss,
                         EXPORT_ADVICE,
                         Math.min(log.getShipping().getEdgeVersion(), labels.getVersion()));
     }

@@ -35,7 +35,8 @@ public class DeltaFollowerTest {
                 new Scrubber(platform.loop(), 1 << 20),
                 new ChunkStore(
                         server.context, 0, platform.dataDirectory().openDirectory("chunks"), Runnable::run, _ -> {}),
-                () -> {}, () -> {});
+                () -> {},
+                () -> {});
         while (!follower.getLabels().isLoaded()) {
             server.runForMillis(1);
         }
