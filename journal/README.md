@@ -105,6 +105,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Admitting checks by their predicted delay](load-shedding.md)
 - [Bounding the work of reads](read-overload.md)
 - [One migration with every server](migration.md)
+- [Checksums in log positions](log-checksums.md)
 - [Rolling upgrades](rolling-upgrades.md)
 
 ## Server process
