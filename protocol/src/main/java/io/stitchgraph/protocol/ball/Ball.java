@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.ball;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.protocol.message.BallCoverage;
 
@@ -10,6 +11,14 @@ public record Ball(BallTable table, BallCoverage coverage, Partitioner partition
         return Math.min(
                 table.getDistance(partitioner.getShard(keyHash), Partitioner.getFingerprint(keyHash)),
                 coverage.radius() + 1);
+    }
+
+    /** Makes the next lookups of up to {@link BallTable#PREFETCH_COUNT} of keyHashes, from startIndex on, cheaper. */
+    public void prefetchNodes(LongList keyHashes, int startIndex) {
+        table.prefetchNodes(
+                Math.min(BallTable.PREFETCH_COUNT, keyHashes.size() - startIndex),
+                index -> partitioner.getShard(keyHashes.getLong(startIndex + index)),
+                index -> Partitioner.getFingerprint(keyHashes.getLong(startIndex + index)));
     }
 
     /** Returns false only if the node with keyHash has no banned neighbor. */

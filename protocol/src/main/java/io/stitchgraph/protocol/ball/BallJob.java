@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.ball;
 
+import org.jspecify.annotations.Nullable;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteReader;
@@ -125,6 +126,9 @@ final class BallJob {
     /** The version after which {@link #addChanges} has listed. */
     private long startVersion;
 
+    /** The step whose queue is emptied out of turn, because the queues have exceeded their memory. */
+    private @Nullable Step drainedStep;
+
     private int listingCount;
     private int nextShardId;
     private boolean hasGap;
@@ -240,9 +244,17 @@ final class BallJob {
 
     /** Every new edge of the cluster passes this test, so it runs on a worker. */
     private IntList selectExpanded(int shardId, IntList fingerprints) {
-        return IntArrayList.toList(fingerprints
-                .intStream()
-                .filter(fingerprint -> base.getDistance(shardId, fingerprint) < result.radius()));
+        IntList members = new IntArrayList();
+        for (int start = 0; start < fingerprints.size(); start += BallTable.PREFETCH_COUNT) {
+            IntList part = fingerprints.subList(start, Math.min(fingerprints.size(), start + BallTable.PREFETCH_COUNT));
+            base.prefetchNodes(part.size(), _ -> shardId, part::getInt);
+            part.forEach(fingerprint -> {
+                if (base.getDistance(shardId, fingerprint) < result.radius()) {
+                    members.add(fingerprint);
+                }
+            });
+        }
+        return members;
     }
 
     private void sendCalls() {
@@ -256,12 +268,18 @@ final class BallJob {
         long maxQueuedCount = Math.min(
                 context.platform().memory().getBudget().getBallQueueBytes() / Integer.BYTES,
                 context.getKnob("ballQueuedNodeCount", 16, Integer.MAX_VALUE));
+        if (drainedStep != null && !drainedStep.hasQueuedReads()) {
+            drainedStep = null;
+        }
         for (Step step : reachedSteps) {
             // The furthest nodes add the fewest others.
-            if (queuedCount > maxQueuedCount && step.nodes.getSize() > queuedCount / (2L * reachedSteps.size())) {
-                stage = step.stage;
+            if (queuedCount > maxQueuedCount
+                    && step.nodes.getSize() > queuedCount / (2L * reachedSteps.size())
+                    && (drainedStep == null || step.stage > drainedStep.stage)) {
+                drainedStep = step;
             }
         }
+        stage = drainedStep == null ? stage : drainedStep.stage;
         long startNanos = context.getNanoTime();
         for (Step step : steps) {
             if (step.stage == stage && step.hasQueuedReads()) {

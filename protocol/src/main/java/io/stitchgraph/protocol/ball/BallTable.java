@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.ball;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntUnaryOperator;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.Arrays;
@@ -18,6 +20,10 @@ public final class BallTable {
     /** The distance of a node that is not in the ball. */
     public static final int OUTSIDE = MAX_RADIUS + 1;
 
+    /** The number of nodes for one {@link #prefetchNodes}. */
+    public static final int PREFETCH_COUNT = 64;
+
+    private static final int PREFETCH_SENTINEL = 4099;
     private static final int BUCKET_BITS = 11;
     private static final int REMAINDER_BITS = Integer.SIZE - BUCKET_BITS;
     private static final int REMAINDER_MASK = (1 << REMAINDER_BITS) - 1;
@@ -39,6 +45,9 @@ public final class BallTable {
     private long byteCount;
     private long entryCount;
 
+    @SuppressWarnings("UnusedVariable") // See prefetchNodes.
+    private int prefetchSum;
+
     // The entries that await flushEntries: ascending, and of one bucket.
     private final ByteWriter pendingEntries = new ByteWriter();
     private int pendingBucketIndex;
@@ -56,6 +65,22 @@ public final class BallTable {
     /** Returns true if the node has been marked as a ban's neighbor, or has a distance of at most 1. */
     public boolean mayAdjoinBan(int shardId, int fingerprint) {
         return isNeighborCode(findCode(shardId, fingerprint));
+    }
+
+    /**
+     * Loads the cache lines of count nodes, in a loop without unpredictable branches, so that their misses overlap. A large table takes
+     * three for each lookup. The operators map an index below count to a node.
+     */
+    void prefetchNodes(int count, IntUnaryOperator shardIds, IntUnaryOperator fingerprints) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            int fingerprint = fingerprints.applyAsInt(index);
+            byte[] bucket = findBucket(getBucketIndex(shardIds.applyAsInt(index), fingerprint));
+            sum += bucket == null ? 0 : bucket[interpolateOffset(bucket, fingerprint & REMAINDER_MASK)];
+        }
+        if (sum == PREFETCH_SENTINEL) {
+            prefetchSum = sum; // Keeps the compiler from dropping the loads, without a write that other threads' caches would see.
+        }
     }
 
     public long getByteCount() {
@@ -127,9 +152,7 @@ public final class BallTable {
     }
 
     private int findCode(int shardId, int fingerprint) {
-        int bucketIndex = getBucketIndex(shardId, fingerprint);
-        AtomicReferenceArray<byte[]> group = groups.get(bucketIndex >>> GROUP_BITS);
-        byte[] bucket = group == null ? null : group.get(bucketIndex % GROUP_SIZE);
+        byte[] bucket = findBucket(getBucketIndex(shardId, fingerprint));
         if (bucket == null) {
             return ABSENT_CODE;
         }
@@ -141,7 +164,7 @@ public final class BallTable {
 
     /** Returns the offset of the first entry with at least remainder. Remainders are uniform, so it is near its interpolation. */
     private static int findOffset(byte[] bucket, int remainder) {
-        int offset = ENTRY_BYTES * (int) (((long) remainder * (bucket.length / ENTRY_BYTES)) >>> REMAINDER_BITS);
+        int offset = interpolateOffset(bucket, remainder);
         while (offset > 0 && readEntry(bucket, offset - ENTRY_BYTES) >>> CODE_BITS >= remainder) {
             offset -= ENTRY_BYTES;
         }
@@ -149,6 +172,15 @@ public final class BallTable {
             offset += ENTRY_BYTES;
         }
         return offset;
+    }
+
+    private static int interpolateOffset(byte[] bucket, int remainder) {
+        return ENTRY_BYTES * (int) ((long) remainder * (bucket.length / ENTRY_BYTES) >>> REMAINDER_BITS);
+    }
+
+    private byte @Nullable [] findBucket(int bucketIndex) {
+        AtomicReferenceArray<byte[]> group = groups.get(bucketIndex >>> GROUP_BITS);
+        return group == null ? null : group.get(bucketIndex % GROUP_SIZE);
     }
 
     private void mergeBucket(int bucketIndex, byte[] added, int addedOffset, int addedLength) {

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.ball;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -7,13 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fingerprints of the nodes that a job has yet to read in one way, by shard. Adding one is sequential in memory. Repeats and
- * finished nodes are dropped in sorted order, when a list has doubled or is taken from. Owned by the event loop.
+ * finished nodes are dropped in sorted order, when a list is first taken from. Owned by the event loop.
  */
 final class NodeQueue {
     /** With few shards each has several lists, so that a sort stays short. */
     private static final int MIN_LIST_COUNT = 256;
-
-    private static final int MIN_SORTED_SIZE = 4096;
 
     /** Is called in ascending order of fingerprint, at least once for each node that is added. */
     interface Filter {
@@ -25,7 +24,7 @@ final class NodeQueue {
     private final @Nullable IntArrayList[] lists;
 
     /** The length of each list's prefix that is sorted and filtered. */
-    private final int[] sortedSizes;
+    private final int[] filteredSizes;
 
     private long size;
 
@@ -33,7 +32,7 @@ final class NodeQueue {
         this.filter = filter;
         listBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(Math.ceilDiv(MIN_LIST_COUNT, shardCount)));
         lists = new IntArrayList[shardCount << listBits];
-        sortedSizes = new int[lists.length];
+        filteredSizes = new int[lists.length];
     }
 
     long getSize() {
@@ -49,9 +48,6 @@ final class NodeQueue {
         }
         list.add(fingerprint);
         size++;
-        if (list.size() > MIN_SORTED_SIZE + 2 * sortedSizes[index]) {
-            sortList(index, list);
-        }
     }
 
     /** Removes and returns up to maxCount nodes of a shard. The result is empty only if none is left. */
@@ -62,32 +58,22 @@ final class NodeQueue {
             if (list == null) {
                 continue;
             }
-            if (list.size() > sortedSizes[index] + sortedSizes[index] / 4) {
-                sortList(index, list);
-            }
-            while (nodes.size() < maxCount && !list.isEmpty()) {
-                int start = Math.max(0, list.size() - (maxCount - nodes.size()));
-                nodes.addElements(nodes.size(), list.elements(), start, filterRange(shardId, list, start) - start);
-                size -= list.size() - start;
-                list.size(start);
-            }
-            sortedSizes[index] = Math.min(sortedSizes[index], list.size());
-            lists[index] = list.isEmpty() ? null : list;
+            size -= list.size();
+            filterRange(shardId, list, filteredSizes[index]);
+            int start = Math.max(0, list.size() - (maxCount - nodes.size()));
+            nodes.addElements(nodes.size(), list.elements(), start, list.size() - start);
+            list.size(start);
+            size += start;
+            filteredSizes[index] = start;
+            lists[index] = start == 0 ? null : list;
         }
         return nodes;
     }
 
-    private void sortList(int index, IntArrayList list) {
-        int newSize = filterRange(index >>> listBits, list, 0);
-        size -= list.size() - newSize;
-        list.size(newSize);
-        sortedSizes[index] = newSize;
-    }
-
-    /** Sorts list from start on, moves the distinct nodes that need a read to the front of that range, and returns their end. */
-    private int filterRange(int shardId, IntArrayList list, int start) {
+    /** Sorts list from start on, and keeps only the distinct nodes of that range that need a read. */
+    private void filterRange(int shardId, IntArrayList list, int start) {
         int[] elements = list.elements();
-        IntArrays.unstableSort(elements, start, list.size());
+        Arrays.sort(elements, start, list.size());
         int end = start;
         for (int index = start; index < list.size(); index++) {
             boolean isLastRepeat = index + 1 == list.size() || elements[index + 1] != elements[index];
@@ -95,6 +81,6 @@ final class NodeQueue {
                 elements[end++] = elements[index];
             }
         }
-        return end;
+        list.size(end);
     }
 }

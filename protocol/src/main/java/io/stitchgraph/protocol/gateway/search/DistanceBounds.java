@@ -58,8 +58,8 @@ final class DistanceBounds {
         }
     }
 
-    int getRadius() {
-        return ball.coverage().radius();
+    Ball getBall() {
+        return ball;
     }
 
     /** The root may be a hub, of which the filter only knows whether it is a ban's neighbor. */

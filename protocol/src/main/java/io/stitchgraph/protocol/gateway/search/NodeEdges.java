@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.gateway.search;
 
+import io.stitchgraph.protocol.ball.BallTable;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.edge.NeighborEntry;
@@ -58,6 +59,9 @@ final class NodeEdges {
 
     int getBound(int index, DistanceBounds source) {
         while (bounds.size() <= index) {
+            if (bounds.size() % BallTable.PREFETCH_COUNT == 0) {
+                source.getBall().prefetchNodes(hashes, bounds.size());
+            }
             bounds.add(source.getBound(hashes.getLong(bounds.size())));
         }
         return bounds.getInt(index);

@@ -220,7 +220,7 @@ final class PrunedSearch {
             readNextPage(first);
             return;
         }
-        boolean isSelected = levels.size() - 1 - depth <= requireNonNull(bounds).getRadius();
+        boolean isSelected = levels.size() - 1 - depth <= requireNonNull(ball).coverage().radius();
         long maxDegree = traversal.limits.maxDegree();
         readFirstPages(
                 level.stream()
