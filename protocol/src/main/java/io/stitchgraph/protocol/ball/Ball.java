@@ -1,8 +1,8 @@
 package io.stitchgraph.protocol.ball;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.protocol.message.BallCoverage;
+import it.unimi.dsi.fastutil.longs.LongList;
 
 /** A table that is complete for coverage, and stays so while it grows. Thread-safe. */
 public record Ball(BallTable table, BallCoverage coverage, Partitioner partitioner) {

@@ -179,7 +179,8 @@ public final class BallFilter {
         }
         boolean isComplete = copy != null && copy.isComplete();
         if (!tree.isRoot()
-                && (sourceIndex >= sourceIds.size() || (isComplete && nowNanos - detourNanos > DETOUR_NANOS))) {
+                && (sourceIndex >= sourceIds.size()
+                        || ((isComplete || copy == null) && nowNanos - detourNanos > DETOUR_NANOS))) {
             sourceIndex = 0;
         }
         // The root takes only a complete and newer copy. All children of a server that is copying must not copy from

@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.ball;
 
-import org.jspecify.annotations.Nullable;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteReader;
@@ -23,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the nodes that some bans or changes add to a table, by a breadth-first search on all shards. It reads the edges of

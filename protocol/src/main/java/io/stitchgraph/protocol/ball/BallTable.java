@@ -1,11 +1,11 @@
 package io.stitchgraph.protocol.ball;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntUnaryOperator;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps a node, by its shard and fingerprint, to a lower bound of its distance to a ban, and to whether it is a ban's neighbor. Entries are
@@ -79,7 +79,9 @@ public final class BallTable {
             sum += bucket == null ? 0 : bucket[interpolateOffset(bucket, fingerprint & REMAINDER_MASK)];
         }
         if (sum == PREFETCH_SENTINEL) {
-            prefetchSum = sum; // Keeps the compiler from dropping the loads, without a write that other threads' caches would see.
+            prefetchSum =
+                    sum; // Keeps the compiler from dropping the loads, without a write that other threads' caches would
+            // see.
         }
     }
 
@@ -175,7 +177,7 @@ public final class BallTable {
     }
 
     private static int interpolateOffset(byte[] bucket, int remainder) {
-        return ENTRY_BYTES * (int) ((long) remainder * (bucket.length / ENTRY_BYTES) >>> REMAINDER_BITS);
+        return ENTRY_BYTES * (int) (((long) remainder * (bucket.length / ENTRY_BYTES)) >>> REMAINDER_BITS);
     }
 
     private byte @Nullable [] findBucket(int bucketIndex) {

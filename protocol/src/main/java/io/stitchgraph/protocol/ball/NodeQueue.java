@@ -1,9 +1,8 @@
 package io.stitchgraph.protocol.ball;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

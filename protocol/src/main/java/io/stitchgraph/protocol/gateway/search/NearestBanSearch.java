@@ -58,11 +58,12 @@ final class NearestBanSearch {
         banVersion = version;
         heavyLabel = newHeavyLabel;
         bannedCount = newBannedCount;
+        PrunedSearch search = pruned;
+        Ball ball = search == null ? null : search.getBall();
         if (plain != null) {
             plain.setBanVersion(version);
-        } else if (pruned != null && pruned.getBall() != null) {
-            PrunedSearch search = pruned;
-            if (coversBans(search.getBall())) {
+        } else if (search != null && ball != null) {
+            if (coversBans(ball)) {
                 search.setBanVersion(version);
             } else {
                 search.stop(() -> awaitBall(search));

@@ -1,8 +1,8 @@
 package io.stitchgraph.protocol.gateway.search;
 
-import io.stitchgraph.protocol.ball.BallTable;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.ball.BallTable;
 import io.stitchgraph.storage.edge.NeighborEntry;
 import io.stitchgraph.storage.edge.Neighborhood;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Like a BanSearch, it can start before the version of the bans is known, and then pauses at its first outcome.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole key, for its equals.
 final class PrunedSearch {
     private static final long UNKNOWN_VERSION = -1;
     private static final int FIRST_PAGE_BYTES = 16 << 10;
@@ -220,7 +221,8 @@ final class PrunedSearch {
             readNextPage(first);
             return;
         }
-        boolean isSelected = levels.size() - 1 - depth <= requireNonNull(ball).coverage().radius();
+        boolean isSelected =
+                levels.size() - 1 - depth <= requireNonNull(ball).coverage().radius();
         long maxDegree = traversal.limits.maxDegree();
         readFirstPages(
                 level.stream()
