@@ -170,16 +170,12 @@ final class BallFilterTest {
     @Test
     void answersFromRootWithMoreEdgesThanMaxVisited() {
         graph.writeEdges(createStar("center", 4000));
-        graph.writeEdges(IntStream.range(0, 100)
-                .mapToObj(index -> createEdge("center" + 40 * index, "near"))
-                .toList());
         buildFilter();
-        graph.writeBan("near", true);
 
-        var search = new Search(List.of("center"), null, 4, MAX_DEGREE, List.of(), 2000);
+        var search = new Search(List.of("center"), null, 4, MAX_DEGREE, List.of(), 300);
         assertThat(findNodes(new SearchClient(graph.client)
                         .writeAndSearch(0, List.of(), search, STALE, DEFAULT_TIMEOUT_MILLIS)))
-                .hasSize(3);
+                .hasSize(5);
     }
 
     @Test

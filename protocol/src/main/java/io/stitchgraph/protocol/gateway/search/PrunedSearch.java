@@ -33,10 +33,13 @@ import org.jspecify.annotations.Nullable;
 final class PrunedSearch {
     private static final long UNKNOWN_VERSION = -1;
     private static final int FIRST_PAGE_BYTES = 16 << 10;
-    private static final int NEXT_PAGE_BYTES = 64 << 10;
+    private static final int NEXT_PAGE_BYTES = 128 << 10;
 
-    /** A later page counts as this many reads, so the search of a root with up to about 10,000 edges stays small. */
+    /** A later page counts as this many reads, so the search of a root with up to about 25,000 edges stays small. */
     private static final int NEXT_PAGE_COST = 6;
+
+    /** An edge of the root costs only a test of the filter, so this many of them count as one toward maxVisited. */
+    private static final int ROOT_EDGES_PER_VISIT = 16;
 
     private static final int MAX_LOOKUP_COUNT = 16;
     private static final int VISIT_BYTES = 192;
@@ -256,7 +259,7 @@ final class PrunedSearch {
                                 })
                         .readPage(
                                 node.key,
-                                traversal.getContext().getKnob("searchNextPageBytes", 64, NEXT_PAGE_BYTES),
+                                traversal.getContext().getKnob("prunedNextPageBytes", 64, NEXT_PAGE_BYTES),
                                 requireNonNull(node.getNextPosition())));
     }
 
@@ -284,7 +287,9 @@ final class PrunedSearch {
 
     /** Distinct nodes are counted only once the edges exceed the limit. */
     private boolean isOverLimit() {
-        if (reachedHashes == null && entryCount > traversal.limits.maxVisited()) {
+        int rootCount = requireNonNull(edgesByKey.get(root)).getCount();
+        if (reachedHashes == null
+                && entryCount - rootCount + rootCount / ROOT_EDGES_PER_VISIT > traversal.limits.maxVisited()) {
             reachedHashes = new LongOpenHashSet();
             reachedHashes.add(traversal.getContext().partitioner().hashKey(root.array()));
             edgesByKey.values().forEach(node -> addReachedNodes(node, 0));
