@@ -3,8 +3,11 @@ package io.stitchgraph.simulation;
 import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.ReadMode;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -37,6 +40,38 @@ class AvailabilityLimitsTest {
 
         assertThat(script.client.waitForCall(script.sendEdge(2, "a", "b")).isSuccessful())
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "a started server gets its metadata only from the root")
+    void servesPinnedExportThroughServerThatHasRestartedWithoutRoot() {
+        var script = new ScriptedCluster(1, 12, 2);
+        int gatewayId = script.getFollowerIds(0).getFirst();
+        String key = script.findKey("account", 0);
+        ReadMode mode = new ReadMode.Pinned(script.writeEdge(gatewayId, key, key));
+        BooleanSupplier isExported = () -> script.client
+                .waitForCall(script.client.<ExportChunk>sendUncheckedCall(
+                        "export",
+                        gatewayId,
+                        10_000,
+                        (service, callback) -> service.startExport(0, mode, 10_000, callback)))
+                .isSuccessful();
+        script.runFor(Duration.ofSeconds(3));
+        script.getReplicaIds(ROOT).stream()
+                .filter(id -> !script.getReplicaIds(0).contains(id))
+                .forEach(id -> script.getServer(id).losePower());
+        script.runFor(Duration.ofSeconds(5));
+        if (!isExported.getAsBoolean()) {
+            throw new IllegalStateException("the export has failed before the restart");
+        }
+
+        script.getServer(gatewayId).crash();
+        script.cluster.startServer(gatewayId);
+        script.runFor(Duration.ofSeconds(30));
+
+        assertThat(isExported.getAsBoolean()).isTrue();
     }
 
     @Test
