@@ -70,8 +70,18 @@ final class JobPacer {
 
     /** Returns whether the next step would have to wait. */
     boolean isAheadOfSchedule() {
-        long dueStepCount = WRITTEN_BYTES_PER_ADDED_BYTE * (addedBytes.getAsLong() - startAddedBytes) / stepBytes
+        return stepCount > countDueSteps() && isEnabled.getAsBoolean();
+    }
+
+    /** Counts up to maxCount further steps that are overdue as run, and returns their number. */
+    int takeOverdueSteps(int maxCount) {
+        int count = Math.clamp(countDueSteps() - stepCount, 0, maxCount);
+        stepCount += count;
+        return count;
+    }
+
+    private long countDueSteps() {
+        return WRITTEN_BYTES_PER_ADDED_BYTE * (addedBytes.getAsLong() - startAddedBytes) / stepBytes
                 + (loop.getNanoTime() - startNanos) / maxStepNanos;
-        return stepCount > dueStepCount && isEnabled.getAsBoolean();
     }
 }

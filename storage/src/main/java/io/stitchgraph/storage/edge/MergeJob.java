@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class MergeJob {
     private static final int INPUT_BUFFER_BYTES = 128 << 10;
 
+    /** On a slow machine a task waits longer than a step takes. Nothing else waits for the worker of a purge. */
+    private static final int MAX_EXTRA_PURGE_STEP_COUNT = 7;
+
     /** Is told of each change of {@link #listRuns}. */
     interface Listener {
         void handleProgress(MergeJob job, List<RunFile> replacedFiles, boolean isDone);
@@ -32,6 +35,7 @@ final class MergeJob {
     private final long addedBytes;
     private final Listener listener;
     private final String fileNameSuffix;
+    private final int maxExtraStepCount;
     private List<FileRun> remainingInputs;
     private FileRun output;
     private boolean isCancelled;
@@ -64,6 +68,7 @@ final class MergeJob {
             @Nullable Purge purge,
             Listener listener) {
         filter = purge == null ? _ -> true : purge.getFilter();
+        maxExtraStepCount = purge == null ? 0 : MAX_EXTRA_PURGE_STEP_COUNT;
         fileNameSuffix = purge == null ? "" : purge.fileNameSuffix;
         this.context = context;
         this.scope = scope;
@@ -117,8 +122,17 @@ final class MergeJob {
         pacer.runWhenDue(() -> {
             // A job that is behind its schedule saves syncs, which are what a slow disk lacks.
             boolean shouldSync = pacer.isAheadOfSchedule();
-            scope.submitTask(worker, () -> writeStep(shouldSync), this::handleStep);
+            int extraStepCount = pacer.takeOverdueSteps(maxExtraStepCount);
+            scope.submitTask(worker, () -> writeSteps(shouldSync, extraStepCount), this::handleStep);
         });
+    }
+
+    private @Nullable RunFile writeSteps(boolean shouldSync, int extraStepCount) {
+        RunFile completeFile = writeStep(shouldSync);
+        for (int count = 0; count < extraStepCount && completeFile == null && writer != null; count++) {
+            completeFile = writeStep(shouldSync);
+        }
+        return completeFile;
     }
 
     private void handleStep(@Nullable RunFile completeFile) {

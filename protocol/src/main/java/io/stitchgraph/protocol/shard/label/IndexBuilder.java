@@ -37,6 +37,10 @@ final class IndexBuilder {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(IndexBuilder.class);
     private static final int STEP_BYTES = 128 << 10;
+    /** On a slow machine a step waits longer than it takes, so those of a large index apply up to this many bytes of chunks. */
+    private static final int MAX_CHUNK_STEP_BYTES = 1 << 20;
+
+    private static final int INDEX_BYTES_PER_STEP_BYTE = 16;
     private static final int COPY_STEP_BYTES = 1 << 20;
 
     private final LabelIndex index;
@@ -113,7 +117,9 @@ final class IndexBuilder {
                     .limit(chunkCount - appliedCount)
                     .forEach(unappliedChunks::add);
         }
-        for (int byteCount = 0; byteCount < STEP_BYTES && !unappliedChunks.isEmpty(); ) {
+        int stepBytes =
+                Math.clamp(index.getMemoryBytes() / INDEX_BYTES_PER_STEP_BYTE, STEP_BYTES, MAX_CHUNK_STEP_BYTES);
+        for (int byteCount = 0; byteCount < stepBytes && !unappliedChunks.isEmpty(); ) {
             byteCount += unappliedChunks.getFirst().length;
             consumer.accept(unappliedChunks.removeFirst());
         }

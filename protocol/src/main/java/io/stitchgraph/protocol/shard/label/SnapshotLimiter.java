@@ -1,7 +1,8 @@
 package io.stitchgraph.protocol.shard.label;
 
 import io.stitchgraph.platform.EventLoop;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -16,11 +17,11 @@ public final class SnapshotLimiter {
     /** A snapshot's duration includes any suspension of the process. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-    /** A retention waits for the rebuild of an index, so a pause before one is shorter. */
-    private static final long MAX_PAUSE_BEFORE_REBUILD_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** A retention waits for the rebuild of an index, so a pause before one only lets the collector free the previous index. */
+    private static final long MAX_PAUSE_BEFORE_REBUILD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final EventLoop loop;
-    private final ArrayDeque<Consumer<Runnable>> jobs = new ArrayDeque<>();
+    private final List<Consumer<Runnable>> jobs = new ArrayList<>();
     private boolean isJobRunning;
     private int waitingRebuildCount;
 
@@ -35,19 +36,23 @@ public final class SnapshotLimiter {
 
     /** Starts job in its turn, with a task that it must run once when it has ended. */
     public void submitJob(Consumer<Runnable> job) {
-        jobs.addLast(job);
+        insertJob(jobs.size(), job);
+    }
+
+    private void insertJob(int index, Consumer<Runnable> job) {
+        jobs.add(index, job);
         if (jobs.size() == 1) {
             loop.execute(this::startJob);
         }
     }
 
-    /** Like {@link #submitJob}, with shorter pauses until job starts. */
+    /** Like {@link #submitJob}, ahead of the waiting jobs, and with shorter pauses until job starts. */
     void submitRebuild(Consumer<Runnable> job) {
         waitingRebuildCount++;
         if (isPaused) {
             schedulePauseEnd(MAX_PAUSE_BEFORE_REBUILD_NANOS);
         }
-        submitJob(onDone -> {
+        insertJob(Math.min(1, jobs.size()), onDone -> {
             waitingRebuildCount--;
             job.accept(onDone);
         });
