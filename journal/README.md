@@ -33,6 +33,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [Pacing of links, and relays](link-pacing.md)
 - [Fewer packets and round trips after the local log](fewer-packets.md)
 - [Two tiers](two-tiers.md)
+- [The plain check on stalling machines](commit-path.md)
 
 ## Searches and removal
 

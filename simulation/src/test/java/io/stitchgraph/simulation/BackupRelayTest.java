@@ -37,9 +37,12 @@ class BackupRelayTest {
     @EnumSource
     void delaysNoCallForAsLongAsTheRelay(RelayFault fault) {
         ScriptedCluster script = startCluster(Map.of());
+        FrameCounts frames = countFrames(script);
 
         List<Call<?>> calls = sendLoadDuringFault(script, fault);
 
+        // The root answers a late copy of a report only if it has trimmed that assignment meanwhile.
+        assertThat(frames.getFrameCount("ShardUpdate")).isLessThan(5);
         assertThat(computeMaxLatency(calls)).isLessThan(Duration.ofMillis(35));
         script.recoverAndAudit();
     }
@@ -62,11 +65,7 @@ class BackupRelayTest {
     void sendsNoNewMessageBeforeTheFinalization() {
         ScriptedCluster script =
                 startCluster(Map.of(ClusterVersionRange.FIRST_VERSION_KNOB, ClusterVersionRange.SUPPORTED.min()));
-        var frames = new FrameCounts();
-        script.cluster.getNetwork().setFilter((_, _, frame) -> {
-            frames.addFrame(frame);
-            return true;
-        });
+        FrameCounts frames = countFrames(script);
 
         sendLoad(script, 500);
         List<Call<?>> calls = sendLoadDuringFault(script, RelayFault.PAUSE);
@@ -103,6 +102,15 @@ class BackupRelayTest {
         calls.addAll(sendLoad(script, 100));
         script.client.waitForAllCalls();
         return calls;
+    }
+
+    private static FrameCounts countFrames(ScriptedCluster script) {
+        var frames = new FrameCounts();
+        script.cluster.getNetwork().setFilter((_, _, frame) -> {
+            frames.addFrame(frame);
+            return true;
+        });
+        return frames;
     }
 
     private static void delayRelay(ScriptedCluster script, Duration delay) {
