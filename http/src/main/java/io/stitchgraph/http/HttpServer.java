@@ -184,7 +184,9 @@ public final class HttpServer implements AutoCloseable {
                             writeChecks,
                             createCheckQueue(httpLoop, writeChecks),
                             mainLink,
-                            checkLink));
+                            checkLink,
+                            // The checks of several HTTP threads would saturate the protocol loop.
+                            /* isOffloading= */ checkGateways.size() == 1));
         }
         for (EventExecutor httpLoop : contexts.keySet()) {
             clientBuffers.put(httpLoop, new ClientBuffers(httpLoop, limits.smallRequestBytes() / contexts.size()));

@@ -7,7 +7,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** The part of {@link EventLoop} that the HTTP server uses, on a Netty executor. */
-record NettyProtocolLoop(EventExecutor executor) implements EventLoop {
+public record NettyProtocolLoop(EventExecutor executor) implements EventLoop {
     @Override
     public long getNanoTime() {
         return System.nanoTime();

@@ -54,8 +54,10 @@ public final class GraphCalls {
         List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
         List<Edge> edges = write.edges();
         reserveResults(call, checkKeys);
-        ServiceLink link = call.context.selectLink(edges.size() + checkKeys.size());
         NearestBanQuery query = write.nearestBan();
+        int itemCount = edges.size() + checkKeys.size();
+        ServiceLink link =
+                query == null ? call.context.selectLink(itemCount) : call.context.selectSearchLink(itemCount);
         if (query != null) {
             var lagMeter = new SearchLagMeter(query.mode());
             call.<CheckResult>callService(
@@ -135,7 +137,7 @@ public final class GraphCalls {
     }
 
     public void readConnected(ApiCall call, byte[] first, byte[] second, ReadMode mode, Read.Format<Connected> format) {
-        ServiceLink link = call.context.checkLink();
+        ServiceLink link = call.context.selectLink(2);
         Read.Call<Connected> read = (readMode, timeoutMillis, callback) ->
                 link.service().readConnected(first, second, readMode, timeoutMillis, callback);
         storedKeyCheck.checkKeys(

@@ -17,6 +17,8 @@ import java.util.function.Consumer;
  *
  * @param mainLink to the gateway on the protocol loop
  * @param checkLink to the gateway for checks and unsliced batches, which is the same unless this thread has its own
+ * @param isOffloading whether small checks without a search use mainLink. HTTP/1.1 costs two system calls for each request,
+ *     which saturate a server's only HTTP thread while the protocol loop has spare time (journal/http-offload.md).
  */
 public record ThreadContext(
         String clusterId,
@@ -30,12 +32,22 @@ public record ThreadContext(
         CheckQueue writeChecks,
         CheckQueue readChecks,
         ServiceLink mainLink,
-        ServiceLink checkLink) {
-    /** Returns the link for a write of edges, or a read of nodes, with itemCount edges and keys. */
+        ServiceLink checkLink,
+        boolean isOffloading) {
+    /** A larger request costs its HTTP thread little for each item, and would delay the protocol loop. */
+    static final int MAX_OFFLOADED_ITEM_COUNT = 32;
+
+    /** Returns the link for a write of edges without a search, or a read of nodes, with itemCount edges and keys. */
     ServiceLink selectLink(int itemCount) {
+        return isOffloading && itemCount <= MAX_OFFLOADED_ITEM_COUNT ? mainLink : selectSearchLink(itemCount);
+    }
+
+    /** Like {@link #selectLink} for a write with a search, which is not offloaded because each gateway has its own caches. */
+    ServiceLink selectSearchLink(int itemCount) {
         return GraphService.canUseAnyGateway(itemCount) ? checkLink : mainLink;
     }
 
+    /** Returns the context for streams. They offload nothing, because their calls share system calls. */
     public ThreadContext withCompletionHandler(Consumer<List<Runnable>> handler) {
         ServiceLink newMainLink = mainLink.withCompletionHandler(handler);
         return new ThreadContext(
@@ -50,6 +62,7 @@ public record ThreadContext(
                 writeChecks,
                 readChecks,
                 newMainLink,
-                checkLink.equals(mainLink) ? newMainLink : checkLink.withCompletionHandler(handler));
+                checkLink.equals(mainLink) ? newMainLink : checkLink.withCompletionHandler(handler),
+                /* isOffloading= */ false);
     }
 }

@@ -234,9 +234,11 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
         Admission.Reservation reservation = exchange.getReservation();
         // A bulk response has one slice in the socket's queue, which its reservation bounds.
         long slicedBytes = reservation.isBulk() ? MAX_ENCODED_SLICE_BYTES : 0;
+        // A response that the socket has taken whole is measured before its listener has run, and does not wait.
+        boolean isWaitingForClient = writer.isWriting() ? socketQueueBytes > 0 : getPhase() != Phase.EXECUTING;
         return byteCount
                 + Math.max(0, socketQueueBytes - slicedBytes)
-                + (getPhase() == Phase.EXECUTING || reservation.isBulk() ? 0 : reservation.getSmallRequestBytes());
+                + (isWaitingForClient && !reservation.isBulk() ? reservation.getSmallRequestBytes() : 0);
     }
 
     @Override

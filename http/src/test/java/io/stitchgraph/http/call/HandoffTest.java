@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.stitchgraph.http.NettyProtocolLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -25,6 +27,21 @@ class HandoffTest {
         assertThat(batchSizes).containsExactly(4, 4);
         deferredTasks.forEach(Runnable::run);
         assertThat(batchSizes).containsExactly(4, 4, 1);
+    }
+
+    @Test
+    void offloadsOnlySmallChecksWithoutASearch() {
+        ThreadContext context = createOffloadingContext();
+        assertThat(context.selectLink(ThreadContext.MAX_OFFLOADED_ITEM_COUNT)).isSameAs(context.mainLink());
+        assertThat(context.selectLink(ThreadContext.MAX_OFFLOADED_ITEM_COUNT + 1))
+                .isSameAs(context.checkLink());
+        assertThat(context.selectSearchLink(1)).isSameAs(context.checkLink());
+    }
+
+    @Test
+    void offloadsNoCallOfAStream() {
+        ThreadContext context = createOffloadingContext().withCompletionHandler(_ -> {});
+        assertThat(context.selectLink(1)).isSameAs(context.checkLink()).isNotSameAs(context.mainLink());
     }
 
     @Test
@@ -47,5 +64,13 @@ class HandoffTest {
         } finally {
             group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
         }
+    }
+
+    private static ThreadContext createOffloadingContext() {
+        var loop = new NettyProtocolLoop(null);
+        var mainLink = new ServiceLink(null, loop, null, (Executor) _ -> {});
+        var checkLink = new ServiceLink(null, loop, null, (Executor) Runnable::run);
+        return new ThreadContext(
+                "test", null, null, null, null, null, null, null, null, null, mainLink, checkLink, true);
     }
 }

@@ -56,6 +56,8 @@ class StreamBalancerTest {
 
     private static StreamHub createHub(EventLoop loop) {
         return new StreamHub(
-                new ThreadContext("test", null, null, null, null, null, loop, null, null, null, null, null), null, 3);
+                new ThreadContext("test", null, null, null, null, null, loop, null, null, null, null, null, false),
+                null,
+                3);
     }
 }

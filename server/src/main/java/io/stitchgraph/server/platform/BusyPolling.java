@@ -1,5 +1,6 @@
 package io.stitchgraph.server.platform;
 
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ final class BusyPolling {
 
     /** A loop polls only while the mean gap between its batches of work is shorter. */
     private static final long MAX_AVERAGE_GAP_NANOS = 150_000;
+
+    /** Under a microsecond, by which a ready socket may be read later. journal/http-offload.md has the measurements. */
+    private static final int MAX_PAUSE_COUNT = 20;
 
     private static final int MIN_PROCESSOR_COUNT = 4;
 
@@ -45,6 +49,15 @@ final class BusyPolling {
         averageGapNanos += (gapNanos - averageGapNanos) / AVERAGED_GAP_COUNT;
         lastWorkNanos = System.nanoTime();
         pollUntilNanos = lastWorkNanos + (averageGapNanos < MAX_AVERAGE_GAP_NANOS ? pollNanos : 0);
+    }
+
+    /** Called after an iteration without work. A pause leaves the core's execution units to its other hardware thread. */
+    void pauseWhileEmpty(Queue<Runnable> tasks) {
+        if (shouldPoll()) {
+            for (int count = 0; count < MAX_PAUSE_COUNT && tasks.isEmpty(); count++) {
+                Thread.onSpinWait();
+            }
+        }
     }
 
     boolean shouldPoll() {

@@ -127,6 +127,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         drainTasks(afterBatchTasks);
         if (hasWork) {
             polling.recordWork(startNanos);
+        } else {
+            polling.pauseWhileEmpty(submittedTasks);
         }
     }
 
