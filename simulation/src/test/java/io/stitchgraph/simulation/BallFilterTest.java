@@ -105,14 +105,30 @@ final class BallFilterTest {
     }
 
     @Test
-    void isBuiltAgainAfterLoadAndRangeRemoval() {
-        writePath("center1", "hub", "banned");
-        long starVersion = graph.writeEdges(createStar("hub", MAX_DEGREE));
+    void passesHubsThatUnlistedRemovalHasReduced() {
+        graph = createGraph(Map.of("ballDegreeLagMillis", 0));
+        writePath("center1", "old-hub", "banned");
+        writePath("new-hub", "banned");
+        long oldVersion = graph.writeEdges(createStar("old-hub", MAX_DEGREE));
+        buildFilter();
+        long newVersion = graph.writeEdges(createStar("new-hub", MAX_DEGREE));
+        for (int index = 0; index < 3; index++) {
+            graph.script.runFor(Duration.ofSeconds(1));
+            writePath("other", "other" + index);
+        }
+        writePath("center", "new-hub");
+
+        remove(Selection.selectVersions(oldVersion, oldVersion));
+        assertThat(checkPruned(List.of(), STALE)).containsExactly("center", "center1", "old-hub", "banned");
+        remove(Selection.selectVersions(newVersion, newVersion));
+        assertThat(checkPruned(List.of(), STALE)).containsExactly("center", "new-hub", "banned");
+        assertThat(getCounter("ball_filter_builds")).isEqualTo(1);
+    }
+
+    @Test
+    void isBuiltAgainAfterLoad() {
         buildFilter();
 
-        remove(Selection.selectVersions(starVersion, starVersion));
-        runChecks(MAX_DEGREE);
-        assertThat(checkPruned(List.of(), STALE)).containsExactly("center", "center1", "hub", "banned");
         graph.loadEdges(List.of(createEdge("center2", "banned")));
         runChecks(MAX_DEGREE);
         runChecks(MAX_DEGREE);

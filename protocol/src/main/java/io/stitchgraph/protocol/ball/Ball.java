@@ -21,8 +21,10 @@ public record Ball(BallTable table, BallCoverage coverage, Partitioner partition
                 index -> Partitioner.getFingerprint(keyHashes.getLong(startIndex + index)));
     }
 
-    /** Returns false only if the node with keyHash has no banned neighbor. */
-    public boolean mayAdjoinBan(long keyHash) {
-        return table.mayAdjoinBan(partitioner.getShard(keyHash), Partitioner.getFingerprint(keyHash));
+    /** Like {@link #boundDistance}, for a node of any degree. */
+    public int boundStartDistance(long keyHash) {
+        return Math.min(
+                table.getHubDistance(partitioner.getShard(keyHash), Partitioner.getFingerprint(keyHash)),
+                boundDistance(keyHash));
     }
 }

@@ -29,6 +29,11 @@ final class BallBuilder {
     /** After a build that has not fitted the memory, the next one waits for this many periods. */
     private static final int FAILURE_PERIOD_COUNT = 30;
 
+    private static final long MIN_OUTGROWN_BYTES = 8 << 20;
+
+    /** Above what a build may take, and below the size at which the table is no longer extended. */
+    private static final int OUTGROWN_BUDGET_PERCENT = 90;
+
     private final ServerContext context;
     private final GroupCaller caller;
     private final Executor worker;
@@ -39,6 +44,7 @@ final class BallBuilder {
     private @Nullable BallCopy copy;
     private @Nullable BallExtender extender;
     private @Nullable BallBuild build;
+    private long startByteCount;
     private long periodEndNanos;
     private long nextBuildNanos;
 
@@ -118,7 +124,7 @@ final class BallBuilder {
         if (build == null
                 && nowNanos - nextBuildNanos >= 0
                 && counts.getSearchCount() >= context.getKnob("ballMinSearchCount", 1, MIN_SEARCH_COUNT)
-                && (!isExtending || (isPeriodOver && needsOtherDegree()))) {
+                && (!isExtending || (isPeriodOver && (needsOtherDegree() || hasOutgrownBuild())))) {
             context.addCount(Counter.BALL_FILTER_BUILDS, 1);
             build = new BallBuild(
                     context, caller, changes, counts.selectDegree(), counts.findMedianDegree(), task::runSoon);
@@ -140,6 +146,13 @@ final class BallBuilder {
         }
     }
 
+    /** The table keeps the nodes of former bans and of removed edges, which only a build drops. */
+    private boolean hasOutgrownBuild() {
+        long byteCount = copy == null ? 0 : copy.getTable().getByteCount();
+        return byteCount > Math.max(MIN_OUTGROWN_BYTES, 2 * startByteCount)
+                || 100 * byteCount > OUTGROWN_BUDGET_PERCENT * getMaxBytes(context);
+    }
+
     private boolean needsOtherDegree() {
         long degree = counts.selectDegree();
         return copy != null
@@ -148,6 +161,7 @@ final class BallBuilder {
     }
 
     private void startExtender(BallCopy extended) {
+        startByteCount = extended.getTable().getByteCount();
         extender = new BallExtender(context, caller, worker, changes, extended, () -> {
             onChange.accept(extended);
             task.runSoon();

@@ -70,15 +70,10 @@ final class BallJob {
         }
 
         boolean needsRead(int shardId, int fingerprint) {
-            if (purpose != Purpose.REACHED) {
-                return true;
-            }
-            if (distance == 1
-                    && !base.mayAdjoinBan(shardId, fingerprint)
-                    && !added.mayAdjoinBan(shardId, fingerprint)) {
-                added.addNeighborOfBan(shardId, fingerprint);
-            }
-            return getDistance(shardId, fingerprint) > distance;
+            // A hub of an earlier job is read again, because another key may have its fingerprint by now.
+            return purpose != Purpose.REACHED
+                    || (getDistance(shardId, fingerprint) > distance
+                            && added.getHubDistance(shardId, fingerprint) > distance);
         }
 
         void addPage(int shardId, BallRequest.NextPage page) {
@@ -227,6 +222,9 @@ final class BallJob {
                     hasGap |= changes.minAfterVersion() > afterVersion;
                     changes.removedNodes().forEach(fingerprint -> removedStep.nodes.addNode(shardId, fingerprint));
                     changes.reducedNodes().forEach(fingerprint -> reducedStep.nodes.addNode(shardId, fingerprint));
+                    if (changes.hasUnlistedRemoval()) {
+                        base.forEachHub(shardId, hub -> reducedStep.nodes.addNode(shardId, hub));
+                    }
                     context.runOnWorker(worker, () -> selectExpanded(shardId, changes.extendedNodes()), members -> {
                         members.forEach(fingerprint -> extendedSteps
                                 .get(base.getDistance(shardId, fingerprint))
@@ -333,17 +331,27 @@ final class BallJob {
                 // The replica may lack a node that was banned after the version of the edges.
                 fingerprints.forEach(fingerprint -> added.addNode(shardId, fingerprint, 0));
             }
+            IntList hubs = new IntArrayList();
             for (ByteReader reader = response.payload().openReader(); reader.hasRemaining(); ) {
-                handleNode(step, shardId, reader);
+                handleNode(step, shardId, reader, hubs);
             }
+            hubs.forEach(hub -> {
+                if (step.purpose != Purpose.REDUCED && base.getHubDistance(shardId, hub) > step.distance) {
+                    added.addHub(shardId, hub, step.distance);
+                }
+            });
             added.flushEntries();
         });
         return true;
     }
 
-    /** Consumes one node of the response to a {@link BallRequest.Expand}. */
-    private void handleNode(Step step, int shardId, ByteReader reader) {
+    /** Consumes one node of the response to a {@link BallRequest.Expand}, and adds it to hubs if it is one. */
+    private void handleNode(Step step, int shardId, ByteReader reader, IntList hubs) {
         int fingerprint = reader.readInt();
+        if (reader.readBoolean()) {
+            hubs.add(fingerprint);
+            return;
+        }
         int distance = step.purpose == Purpose.REDUCED ? getDistance(shardId, fingerprint) : step.distance;
         for (int count = reader.readVarint32(); count > 0; count--) {
             int neighborShardId = reader.readVarintBelow(shardCount);

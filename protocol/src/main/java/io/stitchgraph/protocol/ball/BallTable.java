@@ -4,15 +4,16 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps a node, by its shard and fingerprint, to a lower bound of its distance to a ban, and to whether it is a ban's neighbor. Entries are
- * only added, and distances only fall. One thread writes, and any may read.
+ * Maps a node, by its shard and fingerprint, to a lower bound of its distance to a ban. The hubs at which paths from bans end have a
+ * second such map. Entries are only added, and distances only fall. One thread writes, and any may read.
  *
- * <p>The first 11 bits of the fingerprint select one of the shard's buckets. A bucket is an immutable sorted array of entries of
- * three bytes: the other 21 bits and a code.
+ * <p>Each map of a shard is a <em>partition</em>, in which the first 11 bits of the fingerprint select a bucket. A bucket is an immutable
+ * sorted array of entries of three bytes: the other 21 bits and the distance.
  */
 public final class BallTable {
     public static final int MAX_RADIUS = 3;
@@ -28,12 +29,8 @@ public final class BallTable {
     private static final int REMAINDER_BITS = Integer.SIZE - BUCKET_BITS;
     private static final int REMAINDER_MASK = (1 << REMAINDER_BITS) - 1;
     private static final int ENTRY_BYTES = 3;
-    private static final int CODE_BITS = 3;
-    private static final int CODE_MASK = (1 << CODE_BITS) - 1;
-
-    // A code up to 3 is a distance. The next three are the distances from 2 of a ban's neighbor, which may be a hub.
-    private static final int NEIGHBOR_CODE_OFFSET = 2;
-    private static final int ABSENT_CODE = 7;
+    private static final int DISTANCE_BITS = 3;
+    private static final int DISTANCE_MASK = (1 << DISTANCE_BITS) - 1;
 
     /** The buckets are in lazily allocated groups, because each job has a table of its own. */
     private static final int GROUP_BITS = 6;
@@ -42,6 +39,7 @@ public final class BallTable {
     private static final int ARRAY_OVERHEAD_BYTES = 24;
 
     private final AtomicReferenceArray<AtomicReferenceArray<byte[]>> groups;
+    private final int shardCount;
     private long byteCount;
     private long entryCount;
 
@@ -54,17 +52,28 @@ public final class BallTable {
     private int pendingRemainder;
 
     public BallTable(int shardCount) {
-        groups = new AtomicReferenceArray<>(shardCount << (BUCKET_BITS - GROUP_BITS));
+        groups = new AtomicReferenceArray<>((2 * shardCount) << (BUCKET_BITS - GROUP_BITS));
+        this.shardCount = shardCount;
     }
 
     /** Returns a distance up to {@link #MAX_RADIUS}, or {@link #OUTSIDE}. */
     public int getDistance(int shardId, int fingerprint) {
-        return decodeDistance(findCode(shardId, fingerprint));
+        return findDistance(shardId, fingerprint);
     }
 
-    /** Returns true if the node has been marked as a ban's neighbor, or has a distance of at most 1. */
-    public boolean mayAdjoinBan(int shardId, int fingerprint) {
-        return isNeighborCode(findCode(shardId, fingerprint));
+    /** Like {@link #getDistance}, for a node that was a hub when it was reached. */
+    int getHubDistance(int shardId, int fingerprint) {
+        return findDistance(shardCount + shardId, fingerprint);
+    }
+
+    /** Passes the fingerprint of each hub of a shard. */
+    void forEachHub(int shardId, IntConsumer consumer) {
+        for (int index = 0; index < 1 << BUCKET_BITS; index++) {
+            byte[] bucket = findBucket(((shardCount + shardId) << BUCKET_BITS) + index);
+            for (int offset = 0; bucket != null && offset < bucket.length; offset += ENTRY_BYTES) {
+                consumer.accept(index << REMAINDER_BITS | readEntry(bucket, offset) >>> DISTANCE_BITS);
+            }
+        }
     }
 
     /**
@@ -99,12 +108,12 @@ public final class BallTable {
 
     /** Takes effect by the next {@link #flushEntries}. Ascending fingerprints share the copy of their bucket. */
     public void addNode(int shardId, int fingerprint, int distance) {
-        addCode(shardId, fingerprint, distance);
+        addEntry(shardId, fingerprint, distance);
     }
 
-    /** Like {@link #addNode}, for a ban's neighbor of any degree. */
-    void addNeighborOfBan(int shardId, int fingerprint) {
-        addCode(shardId, fingerprint, OUTSIDE + NEIGHBOR_CODE_OFFSET);
+    /** Like {@link #addNode}. */
+    void addHub(int shardId, int fingerprint, int distance) {
+        addEntry(shardCount + shardId, fingerprint, distance);
     }
 
     public void flushEntries() {
@@ -141,36 +150,36 @@ public final class BallTable {
         }
     }
 
-    private void addCode(int shardId, int fingerprint, int code) {
-        int bucketIndex = getBucketIndex(shardId, fingerprint);
+    private void addEntry(int partition, int fingerprint, int distance) {
+        int bucketIndex = getBucketIndex(partition, fingerprint);
         int remainder = fingerprint & REMAINDER_MASK;
         if (bucketIndex != pendingBucketIndex || remainder <= pendingRemainder) {
             flushEntries();
         }
         pendingBucketIndex = bucketIndex;
         pendingRemainder = remainder;
-        int entry = remainder << CODE_BITS | code;
+        int entry = remainder << DISTANCE_BITS | distance;
         pendingEntries.writeByte(entry >>> 16).writeByte(entry >>> 8).writeByte(entry);
     }
 
-    private int findCode(int shardId, int fingerprint) {
-        byte[] bucket = findBucket(getBucketIndex(shardId, fingerprint));
+    private int findDistance(int partition, int fingerprint) {
+        byte[] bucket = findBucket(getBucketIndex(partition, fingerprint));
         if (bucket == null) {
-            return ABSENT_CODE;
+            return OUTSIDE;
         }
         int remainder = fingerprint & REMAINDER_MASK;
         int offset = findOffset(bucket, remainder);
         int entry = offset == bucket.length ? -1 : readEntry(bucket, offset);
-        return entry >>> CODE_BITS == remainder ? entry & CODE_MASK : ABSENT_CODE;
+        return entry >>> DISTANCE_BITS == remainder ? entry & DISTANCE_MASK : OUTSIDE;
     }
 
     /** Returns the offset of the first entry with at least remainder. Remainders are uniform, so it is near its interpolation. */
     private static int findOffset(byte[] bucket, int remainder) {
         int offset = interpolateOffset(bucket, remainder);
-        while (offset > 0 && readEntry(bucket, offset - ENTRY_BYTES) >>> CODE_BITS >= remainder) {
+        while (offset > 0 && readEntry(bucket, offset - ENTRY_BYTES) >>> DISTANCE_BITS >= remainder) {
             offset -= ENTRY_BYTES;
         }
-        while (offset < bucket.length && readEntry(bucket, offset) >>> CODE_BITS < remainder) {
+        while (offset < bucket.length && readEntry(bucket, offset) >>> DISTANCE_BITS < remainder) {
             offset += ENTRY_BYTES;
         }
         return offset;
@@ -208,12 +217,12 @@ public final class BallTable {
         int oldOffset = 0;
         for (int offset = addedOffset; offset < addedOffset + addedLength; offset += ENTRY_BYTES) {
             int entry = readEntry(added, offset);
-            int endOffset = findOffset(old, entry >>> CODE_BITS);
+            int endOffset = findOffset(old, entry >>> DISTANCE_BITS);
             System.arraycopy(old, oldOffset, merged, length, endOffset - oldOffset);
             length += endOffset - oldOffset;
             oldOffset = endOffset;
-            if (oldOffset < old.length && readEntry(old, oldOffset) >>> CODE_BITS == entry >>> CODE_BITS) {
-                entry = (entry & ~CODE_MASK) | combineCodes(entry & CODE_MASK, readEntry(old, oldOffset) & CODE_MASK);
+            if (oldOffset < old.length && readEntry(old, oldOffset) >>> DISTANCE_BITS == entry >>> DISTANCE_BITS) {
+                entry = Math.min(entry, readEntry(old, oldOffset));
                 oldOffset += ENTRY_BYTES;
             }
             merged[length++] = (byte) (entry >>> 16);
@@ -225,23 +234,8 @@ public final class BallTable {
         return length == merged.length ? merged : Arrays.copyOf(merged, length);
     }
 
-    private static int combineCodes(int first, int second) {
-        int distance = Math.min(decodeDistance(first), decodeDistance(second));
-        return distance > 1 && (isNeighborCode(first) || isNeighborCode(second))
-                ? distance + NEIGHBOR_CODE_OFFSET
-                : distance;
-    }
-
-    private static int decodeDistance(int code) {
-        return code <= MAX_RADIUS ? code : Math.min(code - NEIGHBOR_CODE_OFFSET, OUTSIDE);
-    }
-
-    private static boolean isNeighborCode(int code) {
-        return code <= 1 || (code > MAX_RADIUS && code != ABSENT_CODE);
-    }
-
-    private static int getBucketIndex(int shardId, int fingerprint) {
-        return shardId << BUCKET_BITS | fingerprint >>> REMAINDER_BITS;
+    private static int getBucketIndex(int partition, int fingerprint) {
+        return partition << BUCKET_BITS | fingerprint >>> REMAINDER_BITS;
     }
 
     private static int readEntry(byte[] array, int offset) {

@@ -6,7 +6,7 @@ import io.stitchgraph.platform.ByteWriter;
 /**
  * What a ball filter is complete for. Take the edges of a version X from minVersion to edgeVersion, and the bans of a version from X to
  * banVersion, or those of banVersion if X is later. If a node is banned, or has at most maxDegree edges and reaches a ban in at most radius hops through such
- * nodes, the filter has it with at most that distance. It also marks every neighbor of a ban.
+ * nodes, the filter has it with at most that distance. It has a hub at the start of such a path too, as a node or as a hub.
  *
  * @param requestedDegree the maxDegree for which it was built, which is higher than maxDegree if that ball did not fit the memory
  * @param readVersion the newest version whose edges have been read for it, at which its next extension must end

@@ -78,16 +78,23 @@ public sealed interface BallRequest extends GroupRequest {
      * @param extendedNodes those that have gained an edge
      * @param reducedNodes the ends of the edges that a removal has listed
      * @param removedNodes those that a removal has listed
+     * @param hasUnlistedRemoval true if any node may have lost edges, as in an expiry
      */
     record ChangedNodes(
-            long minAfterVersion, long endVersion, IntList extendedNodes, IntList reducedNodes, IntList removedNodes) {
+            long minAfterVersion,
+            long endVersion,
+            IntList extendedNodes,
+            IntList reducedNodes,
+            IntList removedNodes,
+            boolean hasUnlistedRemoval) {
         public static ChangedNodes decode(ByteReader reader) {
             return new ChangedNodes(
                     reader.readVarint(),
                     reader.readVarint(),
                     readFingerprints(reader),
                     readFingerprints(reader),
-                    readFingerprints(reader));
+                    readFingerprints(reader),
+                    reader.readBoolean());
         }
 
         public void encode(ByteWriter writer) {
@@ -95,6 +102,7 @@ public sealed interface BallRequest extends GroupRequest {
             writeFingerprints(extendedNodes, writer);
             writeFingerprints(reducedNodes, writer);
             writeFingerprints(removedNodes, writer);
+            writer.writeBoolean(hasUnlistedRemoval);
         }
     }
 
@@ -110,9 +118,9 @@ public sealed interface BallRequest extends GroupRequest {
     }
 
     /**
-     * Reads the neighbors of the nodes that have at most maxDegree edges at degreeVersion. The response has, for each such node
-     * and each of nextPages, {@code fingerprint:int count:varint (shardId:varint fingerprint:int){count} hasNext:boolean [NextPage]}.
-     * A response whose value is not 0 has only a string that says why they cannot be read yet.
+     * Reads the neighbors of the nodes that have at most maxDegree edges at degreeVersion. The response has, for each key and each of
+     * nextPages, {@code fingerprint:int isHub:boolean}, and unless it is a hub {@code count:varint (shardId:varint fingerprint:int){count}
+     * hasNext:boolean [NextPage]}. A response whose value is not 0 has only a string that says why they cannot be read yet.
      *
      * @param afterVersion only the edges of version whose first version is later are listed. If it equals version, none are read.
      */

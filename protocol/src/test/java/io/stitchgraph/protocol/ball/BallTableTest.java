@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class BallTableTest {
@@ -22,23 +23,23 @@ final class BallTableTest {
     private final Random random = new Random(1);
 
     @Test
-    void keepsLowestDistanceAndMarkThroughCopies() {
+    void keepsLowestDistancesThroughCopies() {
         List<Node> nodes = drawNodes(5000);
         var table = new BallTable(SHARD_COUNT);
         Map<Node, Integer> distances = new HashMap<>();
-        Set<Node> markedNodes = new HashSet<>();
+        Map<Node, Integer> hubDistances = new HashMap<>();
         for (int round = 0; round < 20; round++) {
             var added = new BallTable(SHARD_COUNT);
             for (int count = 0; count < 400; count++) {
                 Node node = nodes.get(random.nextInt(nodes.size()));
-                int distance = random.nextInt(BallTable.OUTSIDE + 1);
-                if (distance == BallTable.OUTSIDE) {
-                    added.addNeighborOfBan(node.shardId(), node.fingerprint());
-                    markedNodes.add(node);
+                int distance = random.nextInt(BallTable.OUTSIDE);
+                if (random.nextBoolean()) {
+                    added.addHub(node.shardId(), node.fingerprint(), distance);
+                    hubDistances.merge(node, distance, Math::min);
                 } else {
                     added.addNode(node.shardId(), node.fingerprint(), distance);
+                    distances.merge(node, distance, Math::min);
                 }
-                distances.merge(node, distance, Math::min);
             }
             added.flushEntries();
             for (int index = 0; index < added.getBucketCount(); ) {
@@ -48,13 +49,17 @@ final class BallTableTest {
             }
         }
 
-        assertThat(table.getEntryCount()).isEqualTo(distances.size());
+        assertThat(table.getEntryCount()).isEqualTo(distances.size() + hubDistances.size());
         for (Node node : nodes) {
             int expected = distances.getOrDefault(node, BallTable.OUTSIDE);
             assertThat(table.getDistance(node.shardId(), node.fingerprint())).isEqualTo(expected);
-            assertThat(table.mayAdjoinBan(node.shardId(), node.fingerprint()))
-                    .isEqualTo(expected <= 1 || markedNodes.contains(node));
+            assertThat(table.getHubDistance(node.shardId(), node.fingerprint()))
+                    .isEqualTo(hubDistances.getOrDefault(node, BallTable.OUTSIDE));
         }
+        List<Node> hubs = new ArrayList<>();
+        IntStream.range(0, SHARD_COUNT)
+                .forEach(shardId -> table.forEachHub(shardId, hub -> hubs.add(new Node(shardId, hub))));
+        assertThat(new HashSet<>(hubs)).hasSameSizeAs(hubs).isEqualTo(hubDistances.keySet());
     }
 
     @Test

@@ -23,7 +23,7 @@ final class DistanceBounds {
     private final Ball ball;
     private final Long2IntOpenHashMap ownBounds = new Long2IntOpenHashMap(0);
     private int maxBound;
-    private int rootBound;
+    private final int rootBound;
 
     /** ownEdges has only those of an allowed type. */
     DistanceBounds(Ball ball, byte[] root, List<Edge> ownEdges) {
@@ -32,8 +32,8 @@ final class DistanceBounds {
         int radius = ball.coverage().radius();
         maxBound = radius + 1;
         ownBounds.defaultReturnValue(maxBound);
-        rootBound = ball.mayAdjoinBan(partitioner.hashKey(root)) ? 1 : 2;
         Set<ByteBuffer> rootNeighbors = new HashSet<>();
+        List<byte[]> neighborKeys = new ArrayList<>();
         List<Edge> otherEdges = new ArrayList<>();
         for (Edge edge : ownEdges) {
             byte[] neighbor = Arrays.equals(edge.source(), root)
@@ -42,8 +42,8 @@ final class DistanceBounds {
             if (neighbor == null) {
                 otherEdges.add(edge);
             } else {
+                neighborKeys.add(neighbor);
                 rootNeighbors.add(ByteBuffer.wrap(neighbor));
-                rootBound = Math.min(rootBound, 1 + ball.boundDistance(partitioner.hashKey(neighbor)));
             }
         }
         List<Hop> hops = new ArrayList<>();
@@ -56,13 +56,17 @@ final class DistanceBounds {
         for (int round = 0; round < radius; round++) {
             hops.forEach(this::relaxHop);
         }
+        int bound = Math.min(ball.boundStartDistance(partitioner.hashKey(root)), maxBound);
+        for (byte[] neighbor : neighborKeys) {
+            bound = Math.min(bound, 1 + getBound(partitioner.hashKey(neighbor)));
+        }
+        rootBound = Math.max(1, bound);
     }
 
     Ball getBall() {
         return ball;
     }
 
-    /** The root may be a hub, of which the filter only knows whether it is a ban's neighbor. */
     int getRootBound() {
         return rootBound;
     }

@@ -92,6 +92,7 @@ final class BallScan {
         }
         long endVersion = sources.limitRange(
                 request.afterVersion(), request.version(), context.getKnob("ballChangeCount", 4, MAX_CHANGE_COUNT));
+        boolean hasUnlistedRemoval = false;
         IntList reducedNodes = new IntArrayList();
         IntList removedNodes = new IntArrayList();
         for (Removal removal : store.listRemovals(request.afterVersion(), endVersion)) {
@@ -103,7 +104,7 @@ final class BallScan {
                             addIfLocal(edge.target(), reducedNodes);
                         });
                     case RemovalRule.Nodes(var keys) -> keys.forEach(key -> addIfLocal(key, removedNodes));
-                    default -> minAfterVersion = Math.max(minAfterVersion, removal.version());
+                    default -> hasUnlistedRemoval = true;
                 }
             }
         }
@@ -112,7 +113,8 @@ final class BallScan {
                         endVersion,
                         sources.listSources(request.afterVersion(), endVersion),
                         reducedNodes,
-                        removedNodes)
+                        removedNodes,
+                        hasUnlistedRemoval)
                 .encode(result);
         onResult.accept(Bytes.wrap(result));
     }
@@ -136,9 +138,11 @@ final class BallScan {
                 request.maxDegree(),
                 sharesRead,
                 (node, page) -> {
-                    if (page.degree() <= request.maxDegree() && readsEdges && !sharesRead) {
+                    if (page.degree() > request.maxDegree()) {
+                        result.writeInt(node.fingerprint()).writeBoolean(true);
+                    } else if (readsEdges && !sharesRead) {
                         unread.add(node);
-                    } else if (page.degree() <= request.maxDegree()) {
+                    } else {
                         writeNode(node, page, request.afterVersion());
                     }
                 },
@@ -209,7 +213,7 @@ final class BallScan {
             }
         }
         var distinctHashes = new LongOpenHashSet(neighbors);
-        result.writeInt(node.fingerprint()).writeVarint(distinctHashes.size());
+        result.writeInt(node.fingerprint()).writeBoolean(false).writeVarint(distinctHashes.size());
         distinctHashes.forEach(keyHash ->
                 result.writeVarint(partitioner.getShard(keyHash)).writeInt(Partitioner.getFingerprint(keyHash)));
         result.writeBoolean(page.nextPosition().length > 0);
