@@ -49,6 +49,7 @@ final class Recorder {
     /** An operation may have to wait for several faults in a row. */
     static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(10);
 
+    private static final Duration SEARCH_STEP_DURATION = Duration.ofSeconds(3);
     private static final int PRELOAD_BATCH_SIZE = 4000;
     private static final int MIN_SWEEP_CONCURRENCY = 10;
     private static final int SERVERS_PER_SWEEP_CLIENT = 25;
@@ -112,9 +113,24 @@ final class Recorder {
         try {
             removals.finishPendingOperation(random);
             retentions.finishRetentions(random);
+            searchWithoutLoads(
+                    new Workload(client, generator, operations, removals, probes, intensity, random.nextLong()),
+                    removals);
             readFinalGraph(probes, retentions, removals.getRemovalVersions());
         } catch (StallException e) {
             history.appendEvent(new Event.Stall(e.toString()));
+        }
+    }
+
+    /** Each load makes the servers build their ball filter again, which would repair an omission in its extensions. */
+    private void searchWithoutLoads(Workload workload, RemovalClient removals) throws InterruptedException {
+        try (workload) {
+            workload.startBanPathClients(/* thinkMillis= */ 2);
+            for (RemovalClient.Kind kind : List.of(RemovalClient.Kind.EDGES, RemovalClient.Kind.NODES)) {
+                Thread.sleep(SEARCH_STEP_DURATION);
+                removals.runOperation(random, kind);
+            }
+            Thread.sleep(SEARCH_STEP_DURATION);
         }
     }
 

@@ -94,9 +94,7 @@ final class Workload implements AutoCloseable {
                 random -> readListing(random, generator.createListing(random, false), false));
         startLoop(8000, random -> readListing(random, generator.createListing(random, true), true));
         startLoop(8000, random -> sendToAnyServer(random, generator.createExport(random, client.getShardCount())));
-        for (int index = 0; index < intensity.clientsPerServer(); index++) {
-            startLoop(intensity.thinkMillis() / 3, this::sendBanPathRequests);
-        }
+        startBanPathClients(intensity.thinkMillis() / 3);
         startLoop(2000, random -> operations.runLoad(random, random.nextInt(6) == 0));
         startLoop(10_000, operations::runAudit);
         startLoop(10_000, removals::runNextOperation);
@@ -107,6 +105,12 @@ final class Workload implements AutoCloseable {
             startLoop(20_000, this::sendBurst);
             startLoop(10, random -> readListing(random, contention.createListing(random, false), false));
             startLoop(8000, random -> readListing(random, contention.createListing(random, true), true));
+        }
+    }
+
+    void startBanPathClients(int thinkMillis) {
+        for (int index = 0; index < intensity.clientsPerServer(); index++) {
+            startLoop(thinkMillis, this::sendBanPathRequests);
         }
     }
 
