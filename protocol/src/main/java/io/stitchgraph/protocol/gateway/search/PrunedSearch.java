@@ -41,6 +41,7 @@ final class PrunedSearch {
     /** An edge of the root costs only a test of the filter, so this many of them count as one toward maxVisited. */
     private static final int ROOT_EDGES_PER_VISIT = 16;
 
+    private static final int MIN_UNSELECTED_READS = 16;
     private static final int MAX_LOOKUP_COUNT = 16;
     private static final int VISIT_BYTES = 192;
 
@@ -183,10 +184,11 @@ final class PrunedSearch {
         }
     }
 
-    /** Expands the first prefixes of a level as far as their edges have been read. Returns false if it needs a read for any progress. */
+    /** Expands the first prefixes of a level as far as their edges have been read, until the next has a slice. Returns false if it needs a read for any progress. */
     private boolean expandLevel(int depth) {
         ArrayDeque<Visit> level = levels.get(depth);
         int remainingHops = levels.size() - 2 - depth;
+        int sliceSize = remainingHops == 0 ? MAX_LOOKUP_COUNT : computeSliceSize(depth + 1);
         while (!level.isEmpty()) {
             Visit visit = level.getFirst();
             NodeEdges edges = edgesByKey.get(visit.key);
@@ -194,6 +196,9 @@ final class PrunedSearch {
                 break;
             }
             for (; !edges.isHub() && visit.expandedCount < edges.getCount(); visit.expandedCount++) {
+                if (levels.get(depth + 1).size() >= sliceSize) {
+                    return true;
+                }
                 if (edges.getBound(visit.expandedCount, requireNonNull(bounds)) <= remainingHops) {
                     addVisit(copyKey(edges.getEntry(visit.expandedCount)), visit, visit.expandedCount, depth + 1);
                 }
@@ -217,6 +222,12 @@ final class PrunedSearch {
     }
 
     /** A node that the filter has selected is nearly always on the path, so the slices grow only after some have not been. */
+    private int computeSliceSize(int depth) {
+        int length = levels.size() - 1;
+        boolean isSelected = length - depth <= requireNonNull(ball).coverage().radius();
+        return Math.max(isSelected ? 1 : MIN_UNSELECTED_READS, edgesByKey.size() - length + 1);
+    }
+
     private void readLevel(int depth) {
         ArrayDeque<Visit> level = levels.get(depth);
         NodeEdges first = edgesByKey.get(level.getFirst().key);
@@ -224,13 +235,11 @@ final class PrunedSearch {
             readNextPage(first);
             return;
         }
-        boolean isSelected =
-                levels.size() - 1 - depth <= requireNonNull(ball).coverage().radius();
         long maxDegree = traversal.limits.maxDegree();
         readFirstPages(
                 level.stream()
                         .filter(visit -> !edgesByKey.containsKey(visit.key))
-                        .limit(Math.max(isSelected ? 1 : 16, edgesByKey.size() - levels.size() + 2))
+                        .limit(computeSliceSize(depth))
                         .map(visit -> new NodeEdges(traversal, visit.key.array(), maxDegree))
                         .toList(),
                 maxDegree,
