@@ -39,6 +39,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 
 - [Searches for paths and the nearest ban](search.md)
 - [The cost of a search, and searches in a dense giant](search-cost.md)
+- [The filter of the nodes near bans](ball-filter.md)
 - [Testing a search that prunes](search-oracles.md)
 - [Searches a second against Neo4j](search-comparison.md)
 - [A console for the giant component](investigation-console.md)

@@ -54,6 +54,7 @@ Three servers on 7 cores of a busy machine, with `--merge-share 0.13 --repeat-sh
 
 ### Not built: a filter of the bans' neighbors
 
+A [filter of three hops](ball-filter.md) has since been built.
 [A later count](#the-dense-giant-on-many-servers) corrects the gains in this paragraph.
 If each gateway had a Bloom filter of the nodes next to a ban, a search would end one level earlier: about 30 reads instead of 300 in the dense giant (calculated). To be exact, the filter needs every edge up to the search's version at every node that is banned at the
 write's version. So each shard would list new edges at its banned nodes, each gateway would poll all shards, and a ban of the last milliseconds would cost a round trip after the commit. Four million bans make about 60 million keys, or 75 MB on each gateway.
