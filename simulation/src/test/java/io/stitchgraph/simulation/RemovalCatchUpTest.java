@@ -115,7 +115,7 @@ class RemovalCatchUpTest {
         random = new SplittableRandom(seed);
         removals = new ScriptedRemovals(seed, 6, random.nextInt(1, 8), 8);
         List<String> keys =
-                IntStream.range(0, 120).mapToObj(index -> "node:" + index).toList();
+                IntStream.range(0, random.nextInt(12, 120)).mapToObj(index -> "node:" + index).toList();
         List<String> bannedKeys = new ArrayList<>(
                 keys.stream().filter(_ -> drawChance(random, 0.6)).toList());
         List<TextEdge> oldEdges = IntStream.range(1, keys.size())
@@ -126,7 +126,7 @@ class RemovalCatchUpTest {
         long toVersion = removals.writeEdges(oldEdges);
         bannedKeys.forEach(key -> removals.writeBan(key, true));
         removals.writeEdges(Stream.generate(() -> createEdge(drawElement(random, keys), "device:" + keyCount++))
-                .limit(15)
+                .limit(1 + keys.size() / 10)
                 .toList());
 
         removals.dropCalls(call -> call instanceof StageRequest.Reserve);
@@ -139,7 +139,7 @@ class RemovalCatchUpTest {
             removals.waitForDrop();
             removals.writeEdges(List.of(createEdge("active", "round:" + round)));
             for (int count = random.nextInt(16); count > 0; count--) {
-                changeSmallComponent(keys, bannedKeys);
+                changeSmallComponent(keys, bannedKeys, oldEdges);
             }
             removals.dropCalls(call -> call instanceof StageRequest.Pause);
             removals.waitForDrop();
@@ -172,16 +172,20 @@ class RemovalCatchUpTest {
                 .toList());
     }
 
-    private void changeSmallComponent(List<String> keys, List<String> bannedKeys) {
+    private void changeSmallComponent(List<String> keys, List<String> bannedKeys, List<TextEdge> oldEdges) {
         String key = drawElement(random, keys);
-        if (drawChance(random, 0.6) && !bannedKeys.isEmpty()) {
+        if (drawChance(random, 0.45) && !bannedKeys.isEmpty()) {
             removals.writeBan(bannedKeys.remove(random.nextInt(bannedKeys.size())), false);
-        } else if (drawChance(random, 0.4)) {
+        } else if (drawChance(random, 0.6)) {
             bannedKeys.add(key);
             removals.writeBan(key, true);
         } else {
-            removals.writeEdges(
-                    List.of(createEdge(key, drawChance(random, 0.5) ? "active" : drawElement(random, keys))));
+            removals.writeEdges(List.of(switch (random.nextInt(4)) {
+                case 0 -> createEdge(key, "active");
+                case 1 -> createEdge(key, "device:" + keyCount++);
+                case 2 -> createEdge(key, drawElement(random, keys));
+                default -> drawElement(random, oldEdges);
+            }));
         }
     }
 
