@@ -21,6 +21,10 @@ The seeds had passed, and two scripts of the simulation with one unban and one l
 then competes for the label like any changed part. The count of such labels travels with an existing barrier, so other rounds are no longer.
 A list of each label's units at its home would avoid that search, but costs memory for every part, and must move with each merge.
 
+The first version of this fix could stop every server too, at a later merge, with `absorbedLabel=N has no members`. The stage got only each node's latest assignment. A node that was unbanned before the first staged round
+thus never joined its unit, while its shard stayed in the rows, and ended up in a part's summary. The stage now gets every assignment in order. Random removals on real servers found that in 3 of 4 runs of three minutes.
+130 seeds had missed it, because they changed nothing before the first staged round. With such changes, 7 of 24 fail.
+
 **A third cause.** Writes that used up the spare labels also began another attempt. The coordinator now replaces only the stage, in one root command that names the old one. A drop and a second reservation would not do:
 a late copy of the first reservation could open a stage with fewer labels than the workers use. Spares for the worst case, one for each removed node, would use up a shard's label numbers in about 200 large expiries.
 

@@ -114,8 +114,9 @@ class RemovalCatchUpTest {
     void needsOneAttemptWhileIsolatedNodesChangeInManyRounds(int seed) {
         random = new SplittableRandom(seed);
         removals = new ScriptedRemovals(seed, 6, random.nextInt(1, 8), 8);
-        List<String> keys =
-                IntStream.range(0, random.nextInt(12, 120)).mapToObj(index -> "node:" + index).toList();
+        List<String> keys = IntStream.range(0, random.nextInt(12, 120))
+                .mapToObj(index -> "node:" + index)
+                .toList();
         List<String> bannedKeys = new ArrayList<>(
                 keys.stream().filter(_ -> drawChance(random, 0.6)).toList());
         List<TextEdge> oldEdges = IntStream.range(1, keys.size())
@@ -134,6 +135,10 @@ class RemovalCatchUpTest {
                 Selection.selectVersions(fromVersion, toVersion + (drawChance(random, 0.3) ? 150 : 0)),
                 /* removesIsolatedNodes= */ true);
         removals.waitForDrop();
+        // The first round is staged together with the plan.
+        for (int count = random.nextInt(keys.size()); count > 0; count--) {
+            changeSmallComponent(keys, bannedKeys, oldEdges);
+        }
         for (int round = 0; round < 12; round++) {
             removals.dropCalls(call -> call instanceof StageRequest.AnySwitch);
             removals.waitForDrop();
@@ -180,12 +185,13 @@ class RemovalCatchUpTest {
             bannedKeys.add(key);
             removals.writeBan(key, true);
         } else {
-            removals.writeEdges(List.of(switch (random.nextInt(4)) {
-                case 0 -> createEdge(key, "active");
-                case 1 -> createEdge(key, "device:" + keyCount++);
-                case 2 -> createEdge(key, drawElement(random, keys));
-                default -> drawElement(random, oldEdges);
-            }));
+            removals.writeEdges(List.of(
+                    switch (random.nextInt(4)) {
+                        case 0 -> createEdge(key, "active");
+                        case 1 -> createEdge(key, "device:" + keyCount++);
+                        case 2 -> createEdge(key, drawElement(random, keys));
+                        default -> drawElement(random, oldEdges);
+                    }));
         }
     }
 

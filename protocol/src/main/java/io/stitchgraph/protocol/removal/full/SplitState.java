@@ -49,6 +49,12 @@ final class SplitState {
     final LongArray changedKeys;
     final LongArray changedRows;
 
+    /**
+     * The assignment of each of changedKeys at that time. A shard stays in a row after its node has left, and so needs the record that
+     * makes it a member, even if a later one replaces it.
+     */
+    final LongArray changedAssignments;
+
     /** The vertices that have a link on this shard, in order. */
     final LongDictionary linkedVertices;
 
@@ -77,6 +83,7 @@ final class SplitState {
         removesIsolatedNodes = removals.removesIsolatedNodes();
         rows = new GroupTable(worker);
         changedKeys = new LongArray(worker.getMemory());
+        changedAssignments = new LongArray(worker.getMemory());
         changedRows = new LongArray(worker.getMemory());
         linkedVertices = new LongDictionary(worker.getMemory());
         keyStates = new LongArray(worker.getMemory());
@@ -137,6 +144,7 @@ final class SplitState {
         removedNodeCount += (assignment == REMOVED ? 1 : 0) - (getAssignment(keyIndex) == REMOVED ? 1 : 0);
         keyStates.set(keyIndex, assignment << FLAG_BITS | (keyStates.get(keyIndex) & ((1 << FLAG_BITS) - 1)));
         changedKeys.append(keyIndex);
+        changedAssignments.append(assignment);
     }
 
     /** Returns an unused unit whose home is this shard. The caller must move a node of this shard to it, or release it. */

@@ -112,7 +112,7 @@ final class SplitWriter {
     private void writeKey(int index) {
         int keyIndex = (int) state.changedKeys.get(index);
         int length = state.keys.readKey(keyIndex, key);
-        long assignment = state.getAssignment(keyIndex);
+        long assignment = state.changedAssignments.get(index);
         if (assignment == SplitState.REMOVED) {
             appender.getWriter().removeNode(key, 0, length);
         } else if (hasLabel(assignment)) {
