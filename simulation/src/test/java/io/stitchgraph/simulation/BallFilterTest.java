@@ -5,6 +5,7 @@ import static io.stitchgraph.simulation.ScriptedRemovals.createEdge;
 import static io.stitchgraph.simulation.ScriptedRemovals.createStar;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.oracle.Search;
 import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.ClusterVersionRange;
@@ -13,11 +14,17 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.simulation.Remover.Selection;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Searches from "center", which has 300 leaves and a ban at four hops, so that each is large without the filter. Every script ends
@@ -126,6 +133,60 @@ final class BallFilterTest {
     }
 
     @Test
+    void separatesHubFromLaterKeyWithItsFingerprint() {
+        List<String> keys = findKeysWithOneFingerprint();
+        String hub = keys.getFirst();
+        writePath("center1", hub, "banned");
+        long starVersion = graph.writeEdges(createStar(hub, MAX_DEGREE));
+        buildFilter();
+
+        writePath("center2", "c", keys.getLast(), "banned");
+        writePath("center", "c");
+        assertThat(checkPruned(List.of(), ReadMode.FRESH)).containsExactly("center", "c", keys.getLast(), "banned");
+        remove(Selection.selectEdges(List.of(createEdge("center", "c"))));
+        remove(Selection.selectVersions(starVersion, starVersion));
+        assertThat(checkPruned(List.of(), STALE)).containsExactly("center", "center1", hub, "banned");
+    }
+
+    /** Degrees are near MAX_DEGREE, so that writes and removals turn many nodes into hubs and back. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void matchesOracleOnChangingRandomGraph(int radius) {
+        graph = createGraph(Map.of(
+                "ballRadius", radius, "unprunedReadCount", 1, "ballDegreeLagMillis", 200, "ballQueuedNodeCount", 16));
+        var random = new SplittableRandom(radius);
+        Supplier<String> drawKey = () -> "node" + random.nextInt(300);
+        Supplier<TextEdge> drawEdge = () -> createEdge(drawKey.get(), drawKey.get());
+        List<TextEdge> edges = Stream.generate(drawEdge).limit(600).toList();
+        graph.writeEdges(edges);
+        for (int round = 0; round < 30; round++) {
+            graph.writeBan("node" + random.nextInt(8), random.nextInt(3) > 0);
+            long version = graph.writeEdges(Stream.generate(drawEdge).limit(15).toList());
+            switch (round % 4) {
+                case 0 -> graph.startRemoval(Selection.selectEdges(edges.subList(20 * round, 20 * round + 10)));
+                case 1 -> graph.startRemoval(Selection.selectNodes(List.of(drawKey.get()), /* blocks= */ false));
+                case 2 -> graph.startRemoval(Selection.selectVersions(version, version));
+                default -> {}
+            }
+            for (int index = 0; index < 40; index++) {
+                var search = new Search(List.of(drawKey.get()), null, 5, MAX_DEGREE - index % 2, List.of(), 10_000);
+                new SearchClient(graph.client)
+                        .writeAndSearch(
+                                index % SERVER_COUNT,
+                                List.of(index % 8 == 0 ? drawEdge.get() : edges.get(599 - index)),
+                                search,
+                                index % 3 == 0 ? ReadMode.FRESH : STALE,
+                                DEFAULT_TIMEOUT_MILLIS);
+                graph.script.runFor(Duration.ofMillis(10));
+            }
+        }
+        graph.client.waitForAllCalls();
+
+        assertThat(getCounter("pruned_searches")).isGreaterThan(500);
+        assertThat(getCounter("ball_filter_builds")).isEqualTo(1);
+    }
+
+    @Test
     void isBuiltAgainAfterLoad() {
         buildFilter();
 
@@ -208,6 +269,21 @@ final class BallFilterTest {
 
     private static ScriptedRemovals createGraph(Map<String, Integer> knobs) {
         return new ScriptedRemovals(1, ScriptedCluster.createWithKnobs(1, SERVER_COUNT, 4, knobs));
+    }
+
+    private List<String> findKeysWithOneFingerprint() {
+        var settings = graph.script.cluster.getSettings();
+        var partitioner = new Partitioner(settings.hashSeed(), settings.shardCount());
+        Map<List<Integer>, String> keysByFingerprint = new HashMap<>();
+        for (int index = 0; ; index++) {
+            String key = "key" + index + ":";
+            long hash = partitioner.hashKey(Keys.encodeKey(key));
+            String earlier =
+                    keysByFingerprint.put(List.of(partitioner.getShard(hash), Partitioner.getFingerprint(hash)), key);
+            if (earlier != null) {
+                return List.of(earlier, key);
+            }
+        }
     }
 
     private void buildFilter() {

@@ -141,6 +141,7 @@ public final class BallFilter {
         long nowNanos = context.getNanoTime();
         isActive = nowNanos - demandNanos < IDLE_NANOS;
         if (tree.updateOrder()) {
+            isPolling = false;
             sourceIndex = 0;
             isParentSilent = false;
         }
