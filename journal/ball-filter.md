@@ -49,6 +49,16 @@ A pruned search read 4.1 to 4.2 pages. The changes after 5e3e5fcc were not timed
 
 120 machines with 700 million edges, at 170,000 edges/s and the same commit, from no filter: the build took 5 s and the copies 3 s. Writes then took 28 / 101 ms, against 22 to 30 / 49 to 66 without searches, and 0.03% missed.
 
+Three servers on 6 cores of a busy machine, with 6 million edges and 8,000 edges/s, one run each. Only the counts mean anything there. No run had a miss or a wrong answer.
+
+| Run | Entries | Pages for each pruned search | Builds |
+| --- | --- | --- | --- |
+| Radius 2 | 15,600 | 24.5 | 1 |
+| Radius 3, with two splitting removals and a paused server | 35,500 | 4.6 | 1 |
+| Radius 3, fresh searches | 33,700 | 3.3 | 1 |
+
+A banned hub, hubs that removals reduce and a failed builder ran only in the simulation. A tenfold share of bans has not run. At the real size it would exceed the memory at radius 2 too (calculated), and radius 1 saves only half of the reads.
+
 | Change | Gain by itself |
 | --- | --- |
 | A replica lists each neighbor once | 131 million fingerprints in a build instead of 296 (counted) |
