@@ -56,6 +56,20 @@ its check takes 25 ms, 32 ms at p99 and at most 37 ms.
 
 The fence alone, at 60,000 edges/s, gave 93 to 97 ms for the slowest write of three removals, and 1.0 to 1.1 s until `done`.
 
+On a quiet 32-core machine, six real servers had 300,000 edges/s and 40,000 queries/s. A miss is a request without an answer within 50 ms. The same commit ran alternately with the pause and
+with the fence, three times each. Each step lasts 3 s, and steps without a removal had no miss.
+
+| Step | Misses, pause | Misses, fence | Write p99 in ms, pause | Fence |
+| --- | --- | --- | --- | --- |
+| The first edge that splits a ring of 1,000 nodes | 1,434, 16,957, 4,253 | 4, 3, 1 | 34, 66, 50 | 18, 11, 11 |
+| A second one | 2,481, 167, 116 | 1, 0, 1 | 42, 18, 18 | 15, 10, 9 |
+| A node of such a ring | 10,849, 2, 4 | 0, 1, 1 | 51, 16, 15 | 16, 10, 12 |
+| The edge between a ring and the giant | 5,517, 1,292, 2,576 | 1, 0, 0 | 51, 35, 42 | 12, 11, 11 |
+| An edge that splits nothing, which needs neither | 4,803, 0, 0 | 1, 1, 0 | 46, 8, 9 | 13, 10, 10 |
+
+The removals took 140 to 232 ms either way. The single misses came with any switch, and about one ban is in flight at a time. The simulation then showed that [an expired ban waited for a timeout](bugs/expired-ban-waits-for-timeout.md).
+The runs did not record which requests missed, and were not repeated after that fix.
+
 On three real servers of a shared machine, with 10 writes a second:
 
 | Round trip | Until `done` | Failed writes | Slowest write, before and during the removal |

@@ -7,7 +7,9 @@ import static io.stitchgraph.simulation.ScriptedRemovals.createStar;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.GroupRequest;
+import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StageRequest;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.simulation.History.TextEdge;
@@ -103,6 +105,28 @@ class KeyFenceTest {
 
         assertThat(others).allMatch(call -> script.client.waitForCall(call).isSuccessful());
         finishFirstAttempt(remover);
+    }
+
+    /** The ban expires, and its next attempt reaches the shard's leader before that has logged the expiry. */
+    @Test
+    void repeatsBanThatTheSwitchExpiresWithoutATimeout() {
+        startCluster();
+        Remover remover = holdSwitch(BRIDGE_SELECTION);
+        removals.dropMessages(message -> message instanceof RootCommand.Report);
+        Call<?> ban = script.client.writeBans(0, List.of("hub"), true, DEFAULT_TIMEOUT_MILLIS);
+        removals.waitForResult(remover);
+
+        boolean[] isExpired = {false};
+        removals.dropMessages(message -> {
+            isExpired[0] |= message instanceof CallResponse response
+                    && response.status() == CallResponse.Status.RESOLVE_AGAIN
+                    && response.payload().length() == 0;
+            return false;
+        });
+        script.cluster.waitUntil("the ban expires", ScriptedRemovals.TIMEOUT, () -> isExpired[0]);
+        script.runFor(Duration.ofMillis(50));
+
+        assertThat(ban.isSuccessful()).isTrue();
     }
 
     /** No part is detached: the banned node keeps its label, and the other end is removed. */

@@ -34,6 +34,10 @@ public final class BanFence {
         return !pendingWriteIds.isEmpty();
     }
 
+    public boolean isPending(long writeId) {
+        return pendingWriteIds.contains(writeId);
+    }
+
     public void addPending(long writeId) {
         pendingWriteIds.add(writeId);
     }

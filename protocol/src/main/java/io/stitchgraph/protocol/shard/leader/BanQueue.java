@@ -131,6 +131,9 @@ final class BanQueue {
     /** The decided writes that the log does not have yet. */
     private final Set<Long> uncommittedWriteIds = new HashSet<>();
 
+    /** By writeId, the attempts that have arrived before the assignment of an earlier one is in the log. */
+    private final Map<Long, Runnable> earlyAttempts = new LinkedHashMap<>();
+
     private long queuedBytes;
     private boolean isReading;
     /** True if a round was to begin during the current read. */
@@ -181,6 +184,9 @@ final class BanQueue {
                 caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
                 return;
             }
+            if (log.getBanFence().isPending(write.writeId())) {
+                earlyAttempts.put(write.writeId(), () -> submitWrite(caller, write));
+            }
             if (!log.getBanFence().admitWrite(write, caller)) {
                 return;
             }
@@ -212,6 +218,14 @@ final class BanQueue {
                     uncommittedWriteIds.remove(batch.banWrite().writeId());
                 }
             }
+        }
+        if (!earlyAttempts.isEmpty()) {
+            // The attempt after an expiry would otherwise wait for its gateway's timeout.
+            earlyAttempts.keySet().stream()
+                    .filter(writeId -> !log.getBanFence().isPending(writeId))
+                    .toList()
+                    .forEach(writeId -> Objects.requireNonNull(earlyAttempts.remove(writeId))
+                            .run());
         }
         if (!waiters.isEmpty()) {
             roundTask.runSoon();
