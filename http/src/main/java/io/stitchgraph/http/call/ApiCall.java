@@ -84,6 +84,11 @@ public abstract class ApiCall {
 
     public abstract void discardBody();
 
+    /** Loads the cache lines that sending the response needs, and returns a meaningless value that depends on them. */
+    protected long prefetchConnection() {
+        return 0;
+    }
+
     public final Admission.Reservation getReservation() {
         return reservation;
     }
@@ -313,7 +318,7 @@ public abstract class ApiCall {
      * Runs twice: on the service's loop to start the call, and on the HTTP thread to deliver its outcome. The former
      * allocates nothing for it.
      */
-    private final class ServiceCall<T> implements Runnable, Callback<T> {
+    private final class ServiceCall<T> implements CompletionQueue.Completion, Callback<T> {
         private final Executor toHttpThread;
         private final Consumer<Callback<T>> call;
         private final Consumer<T> handler;
@@ -354,6 +359,11 @@ public abstract class ApiCall {
         @Override
         public long prefetchState() {
             return trace.prefetchState() + reservation.getSmallRequestBytes();
+        }
+
+        @Override
+        public long prefetchResponse() {
+            return prefetchState() + prefetchConnection();
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.stitchgraph.http.call;
 
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -18,9 +19,19 @@ public final class CompletionQueue {
     /** A slice grows with the backlog, so that new requests cannot starve the completions. */
     private static final int BACKLOG_DIVISOR = 8;
 
+    /** A task whose connection has left the cache while the service ran. */
+    interface Completion extends Runnable {
+        /** Loads the cache lines that run needs, and returns a meaningless value that depends on them. */
+        long prefetchResponse();
+    }
+
     private final EventExecutor httpLoop;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private boolean isSliceScheduled;
+
+    /** Consumes the loaded values, so that the compiler keeps the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long sink;
 
     public CompletionQueue(EventExecutor httpLoop) {
         this.httpLoop = httpLoop;
@@ -47,8 +58,21 @@ public final class CompletionQueue {
             // A scheduled task runs after the loop has polled its sockets; a task passed to execute would run before.
             httpLoop.schedule(this::runSlice, 0, TimeUnit.NANOSECONDS);
         }
-        for (; count > 0 && !tasks.isEmpty(); count--) {
+        for (int index = 0; index < count && !tasks.isEmpty(); index++) {
+            if (index % MIN_SLICE_COUNT == 0) {
+                prefetchCompletions();
+            }
             tasks.remove().run();
+        }
+    }
+
+    /** The cache misses of the next MIN_SLICE_COUNT tasks overlap here, while system calls would separate them in run. */
+    private void prefetchCompletions() {
+        Iterator<Runnable> iterator = tasks.iterator();
+        for (int index = 0; index < MIN_SLICE_COUNT && iterator.hasNext(); index++) {
+            if (iterator.next() instanceof Completion completion) {
+                sink += completion.prefetchResponse();
+            }
         }
     }
 }

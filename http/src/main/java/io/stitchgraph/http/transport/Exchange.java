@@ -195,6 +195,11 @@ public final class Exchange extends ApiCall {
         body.clear();
     }
 
+    @Override
+    protected long prefetchConnection() {
+        return writer.prefetchChannel();
+    }
+
     public boolean hasBody() {
         return body.getByteCount() > 0;
     }

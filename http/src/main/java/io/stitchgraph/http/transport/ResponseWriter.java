@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundHandler;
 import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -47,7 +50,7 @@ public final class ResponseWriter {
     private final String clusterId;
 
     /** A write to it skips the encoder. */
-    private final ChannelOutboundInvoker encoderContext;
+    private final ChannelHandlerContext encoderContext;
 
     private final Runnable endListener;
 
@@ -80,6 +83,17 @@ public final class ResponseWriter {
         isHeadRequest = head.method().equals("HEAD");
         isKeepAlive = head.isKeepAlive();
         streamTimeoutMillis = 0;
+    }
+
+    /** Reads a field of each object that a write uses. The result has no meaning. */
+    long prefetchChannel() {
+        ChannelOutboundBuffer socketQueue = channel.unsafe().outboundBuffer();
+        return requestId.length()
+                + (socketQueue == null ? 0 : socketQueue.totalPendingWriteBytes())
+                + channel.config().getWriteSpinCount()
+                + (channel.isActive() ? 1 : 0)
+                + (channel.pipeline().first() instanceof ChannelOutboundHandler ? 1 : 0)
+                + (encoderContext.isRemoved() ? 1 : 0);
     }
 
     String getRequestId() {
