@@ -33,6 +33,9 @@ public final class ServerJvmOptions {
     /** A smaller share of a core cannot pay for a concurrent collector or the optimizing compiler. */
     private static final double MIN_OPTIMIZING_CORE_COUNT = 0.25;
 
+    /** Without a warm-up, the optimizing compiler takes a third of a smaller share under load (journal/http-offload.md). */
+    private static final double MIN_DENSE_OPTIMIZING_CORE_COUNT = 0.5;
+
     private static final int MAJOR_CYCLE_SECONDS = 120;
 
     private ServerJvmOptions() {}
@@ -112,7 +115,7 @@ public final class ServerJvmOptions {
             }
         } else {
             options.addAll(List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmn16m"));
-            if (coreCount < MIN_OPTIMIZING_CORE_COUNT) {
+            if (coreCount < MIN_DENSE_OPTIMIZING_CORE_COUNT) {
                 options.add("-XX:TieredStopAtLevel=1"); // Halves the CPU time of a start, and lowers peak throughput.
             }
         }

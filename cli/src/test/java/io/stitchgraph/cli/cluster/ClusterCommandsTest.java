@@ -207,6 +207,14 @@ class ClusterCommandsTest {
     }
 
     @Test
+    void usesOnlyTheQuickCompilerForManyServersOnFewCores() {
+        String option = "-XX:TieredStopAtLevel=1";
+        assertThat(ServerJvmOptions.chooseOptions(100, 32, 131_072, List.of())).contains(option);
+        assertThat(ServerJvmOptions.chooseOptions(64, 32, 131_072, List.of())).doesNotContain(option);
+        assertThat(ServerJvmOptions.chooseOptions(12, 4, 131_072, List.of())).doesNotContain(option);
+    }
+
+    @Test
     void warmsUpOnlyServersWithACoreOfTheirOwn() {
         String option = "-Dstitchgraph.warmUpMillis=3000";
         assertThat(ServerJvmOptions.chooseOptions(3, 4, 16_384, List.of())).contains(option);
