@@ -283,6 +283,8 @@ class GrpcStreamTest {
         client.send(2, createWrite(1, "b"));
         Runnable completion = server.takeHeldCallback();
         server.server.drainStreams();
+        // Each HTTP thread starts its drain in a task, and the two streams are on different threads.
+        server.group.forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
         assertThat(idleClient.awaitStatus().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
         assertThat(client.execute(createWrite(1, "c")).getError().getCode()).isEqualTo("UNAVAILABLE");
         completion.run();
