@@ -51,6 +51,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [The times of versions](version-times.md)
 - [Deleting by served time](served-time.md)
 - [Expiry](expiry.md)
+- [Expiry and retention at the real size](operations-at-full-size.md)
 - [The reasons of bans](ban-notes.md)
 - [Splits in the label index, and the local planner](splits.md)
 - [Blocks that are exact without a cost for other clusters](blocks.md)
