@@ -44,6 +44,18 @@ They show when the stalls happen, and precede all changes but the first two and 
 
 The changes for the last three kinds of stall have not been measured on a quiet machine, so **the target of twice the p99 is not shown there.** The pause alone, at 70 ms, is most of a percent of such a step.
 
+## Beside a load, audits and changes of leader
+
+`bin/benchmark-operations 3` ran on four cores of a busy machine, which the servers, the load of 2,000 edges/s and the audits shared. The write p99 was 290 to 310 ms. Every operation ended, the expiry and the retention
+in their first attempt, and no answer was wrong or missed. Each cell has the quiet time and the other one.
+
+| Edges | Small removal, median of five | Expiry | Retention |
+| --- | --- | --- | --- |
+| 1.7 million | 126 and 2,096 ms | 4 and 15 s | 9 and 15 s |
+| 3.4 million | 340 and 1,513 ms | 9 and 20 s | 13 and 37 s |
+
+The expiry first waits for the running audit. The removal misses the bound of three times, probably because each of its steps waited for a processor. The script has not run on a quiet machine at the full rate.
+
 ## Not built
 
 | Idea | Why not |
