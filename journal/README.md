@@ -118,6 +118,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [The CPU time of a payment](payment-cpu.md)
 - [Saturation: where a payment's time goes, and what stands in the way](saturation.md)
 - [HTTP threads and the handoff](http-threads.md)
+- [The tail over HTTP](http-offload.md)
 - [The HTTP hot path](http-hot-path.md)
 - [Ordering and admission in the HTTP layer](http-admission.md)
 - [Metrics that cost nothing until they are scraped](http-metrics.md)
