@@ -25,6 +25,12 @@ components, so a filter of three hops held nearly every node, and another path h
 - The first version pruned in only 4 of 60 seeds. Its searches were too small to start a build, and its writes were outside the heavy component. It now searches from hubs too, and most seeds lower the thresholds.
 - It missed the removals of nodes altogether. The filter reads degrees at a version of 3 s ago, and a whole scenario took under a second, so its hubs were in the filter anyway. Most hubs now precede their paths.
 - With degrees from 2 to 40 the filter was built for the highest, so no hub was near its limit.
+- The history checker missed a planted omission, because its loads made the servers rebuild the filter every few seconds. A history now ends with 9 s of searches without loads, and a run then had 16 violations.
+
+## On real servers
+
+Three servers on four shared cores had 200,000 nodes with skewed degrees, at 3 and at 7 edges a node, and a ban or an unban about every 0.4 s. Each fresh `nearestBan` was repeated as `/v1/paths` at its version. The phases were
+erasures every second, a pause and a kill of the builder, a bulk load, a removed range, a banned hub and a wave of 1,000 bans. None of about 17,000 paths differed. Sixteen searches passed `maxVisited`, all in the phases with a first build or a restart.
 
 ## Equal paths
 
