@@ -114,6 +114,8 @@ A backup relay carries copies of reports and of version updates, which the netwo
 no cache sees a gap, and a relay drops its stored updates with a lost history. The other changes only choose servers and times.
 
 The first build did not pass on updates without a new version. The assignment of an entry without writes is in one of those, and all later ones waited for it. `BackupRelayTest` found that, and the meter had not.
+The root answers a repeated report with its assignments, which would cost it a frame for each late copy. At first it ignored every relayed report that it had assigned. But a leader that has lost an update in a change of its route sends just such a report,
+and then waited for its timeout of 50 ms. Two payments of `DeadlineTest` missed their deadline. The copies of a hedge now have their own type. The runs on machines preceded that.
 150 seeds with relays passed on a temporary build that hedged at random, 37,000 times in all.
 
 ## What failed at the median

@@ -41,8 +41,9 @@ class BackupRelayTest {
 
         List<Call<?>> calls = sendLoadDuringFault(script, fault);
 
-        // The root answers a late copy of a report only if it has trimmed that assignment meanwhile.
-        assertThat(frames.getFrameCount("ShardUpdate")).isLessThan(5);
+        // The root answers a late copy of a report only if it was sent before the hedge began. There are hundreds of
+        // copies.
+        assertThat(frames.getFrameCount("ShardUpdate")).isLessThan(30);
         assertThat(computeMaxLatency(calls)).isLessThan(Duration.ofMillis(35));
         script.recoverAndAudit();
     }
@@ -71,7 +72,7 @@ class BackupRelayTest {
         List<Call<?>> calls = sendLoadDuringFault(script, RelayFault.PAUSE);
 
         assertThat(computeMaxLatency(calls)).isGreaterThan(Duration.ofMillis(50));
-        assertThat(frames.formatRates(Duration.ofSeconds(1))).doesNotContain("Backup");
+        assertThat(frames.formatRates(Duration.ofSeconds(1))).doesNotContain("Backup", "Hedged");
 
         script.finalizeUpgrade();
         sendLoad(script, 1500);

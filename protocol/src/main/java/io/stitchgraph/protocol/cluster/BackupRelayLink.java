@@ -85,18 +85,26 @@ final class BackupRelayLink {
         }
     }
 
-    /** Called for each report that is sent to this server's relay. */
-    void handleReport(RootCommand.Report report) {
-        if (backupId == null) {
-            return;
+    /** Sends report to this server's relay, relayId, and during a hedge to the backup too. */
+    void sendReport(int relayId, RootCommand.Report report) {
+        if (backupId != null && context.getNanoTime() - hedgeEndNanos < 0) {
+            var hedged = new StreamMessage.HedgedReport(false, report);
+            context.send(relayId, hedged);
+            context.send(backupId, hedged);
+        } else {
+            context.send(relayId, new StreamMessage.Forward(report));
         }
-        if (pendingReports.size() == MAX_PENDING_REPORT_COUNT) {
-            pendingReports.removeFirst();
+        if (backupId != null) {
+            if (pendingReports.size() == MAX_PENDING_REPORT_COUNT) {
+                pendingReports.removeFirst();
+            }
+            pendingReports.addLast(report);
         }
-        pendingReports.addLast(report);
-        if (context.getNanoTime() - hedgeEndNanos < 0) {
-            context.send(backupId, new StreamMessage.Forward(report));
-        }
+    }
+
+    /** After a change of the route, the root must answer a repeated report, because its assignment may have been lost. */
+    void endHedge() {
+        hedgeEndNanos = context.getNanoTime();
     }
 
     /** Called for each update of the usual route. */
@@ -142,7 +150,7 @@ final class BackupRelayLink {
             context.send(relayId, new StreamMessage.BackupSubscribe(subscribedShardIds, streamVersion));
             if (nowNanos - hedgeEndNanos >= 0) {
                 context.addCount(Counter.RELAY_HEDGES, 1);
-                pendingReports.forEach(report -> context.send(relayId, new StreamMessage.Forward(report)));
+                pendingReports.forEach(report -> context.send(relayId, new StreamMessage.HedgedReport(false, report)));
             }
             hedgeEndNanos = nowNanos + BackupMembers.HEDGE_NANOS;
             hedgeListener.accept(hedgeEndNanos);

@@ -100,6 +100,11 @@ public final class RootLink {
             backupMembers.handleSubscribe(senderId, request);
             renewForShards(request.shardIds());
         });
+        router.addHandler(StreamMessage.HedgedReport.class, hedged -> !hedged.isForRoot(), (_, hedged) -> {
+            markActive();
+            sendToRootReplica(
+                    context.view().getLeader(Placement.ROOT), new StreamMessage.HedgedReport(true, hedged.report()));
+        });
         router.addHandler(StreamMessage.BackupUpdate.class, (_, backup) -> {
             if (backupLink.admitBackupUpdate(backup.update())) {
                 context.view().observeVersion(backup.update().version());
@@ -166,11 +171,10 @@ public final class RootLink {
         Integer relayId = getRelayId();
         if (relayId == null) {
             sendCommandDirectly(command);
+        } else if (command instanceof RootCommand.Report report) {
+            backupLink.sendReport(relayId, report);
         } else {
             context.send(relayId, new StreamMessage.Forward(command));
-            if (command instanceof RootCommand.Report report) {
-                backupLink.handleReport(report);
-            }
         }
     }
 
@@ -216,6 +220,7 @@ public final class RootLink {
             subscribe(versionUpdate.rootLeaderId(), true);
         }
         if (isRouteNew) {
+            backupLink.endHedge();
             routeListener.run();
         }
     }

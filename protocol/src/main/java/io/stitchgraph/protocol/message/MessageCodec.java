@@ -47,6 +47,7 @@ public final class MessageCodec {
             new Type<>(15, StreamMessage.FetchPlacement.class, StreamMessage.FetchPlacement::decode),
             new Type<>(243, StreamMessage.BackupSubscribe.class, StreamMessage.BackupSubscribe::decode),
             new Type<>(244, StreamMessage.BackupUpdate.class, StreamMessage.BackupUpdate::decode),
+            new Type<>(245, StreamMessage.HedgedReport.class, StreamMessage.HedgedReport::decode),
             new Type<>(127, ReplicaMessage.CorrectedHashes.class, ReplicaMessage.CorrectedHashes::decode),
             new Type<>(239, ReplicaMessage.ChecksumQuery.class, ReplicaMessage.ChecksumQuery::decode),
             new Type<>(240, ReplicaMessage.ChecksumAnswer.class, ReplicaMessage.ChecksumAnswer::decode),

@@ -68,6 +68,23 @@ public sealed interface StreamMessage extends Message {
         }
     }
 
+    /**
+     * A report that takes two relays. Unlike another repeated report, it gets no answer, because both relays deliver its
+     * assignment. It needs cluster version 7.
+     *
+     * @param isForRoot true if addressed to the root's leader, false if addressed to a relay
+     */
+    record HedgedReport(boolean isForRoot, RootCommand.Report report) implements StreamMessage {
+        static HedgedReport decode(ByteReader reader) {
+            return new HedgedReport(reader.readBoolean(), MessageCodec.decode(reader, RootCommand.Report.class));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            MessageCodec.encode(report, writer.writeBoolean(isForRoot));
+        }
+    }
+
     /** The subscribers of the root's leader, which its successor needs in order to publish at once. */
     record Subscribers(List<Subscriber> subscribers) implements StreamMessage {
         static Subscribers decode(ByteReader reader) {

@@ -289,7 +289,16 @@ public final class RootReplica implements StateMachine {
         }
     }
 
-    public void handleCommand(int senderId, RootCommand command) {
+    /** Drops the second copy of report if the first has been applied, so that it is not answered. */
+    public void handleHedgedReport(RootCommand.Report report) {
+        if (state != null
+                && report.shardId() < context.settings().shardCount()
+                && report.toIndex() > state.getBacklog(report.shardId()).getCutIndex()) {
+            handleCommand(report);
+        }
+    }
+
+    public void handleCommand(RootCommand command) {
         RootLeader currentLeader = getLeader();
         int shardCount = context.settings().shardCount();
         if (currentLeader == null || witness == null) {
@@ -298,9 +307,7 @@ public final class RootReplica implements StateMachine {
         if (command instanceof RootCommand.Report report
                 && report.shardId() < shardCount
                 && witness.admitReport(report)) {
-            if (senderId == report.leaderId() || !currentLeader.hasAssigned(report)) {
-                currentLeader.handleReport(report);
-            }
+            currentLeader.handleReport(report);
         } else if (command instanceof RootCommand.ShardProgress progress
                 && progress.shardId() < shardCount
                 && witness.admitProgress(progress)) {

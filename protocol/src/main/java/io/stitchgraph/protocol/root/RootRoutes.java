@@ -43,7 +43,11 @@ public final class RootRoutes {
     }
 
     private void addHandlers() {
-        addHandler(RootCommand.class, RootReplica::handleCommand);
+        addHandler(RootCommand.class, (root, _, command) -> root.handleCommand(command));
+        addHandler(
+                StreamMessage.HedgedReport.class,
+                StreamMessage.HedgedReport::isForRoot,
+                (root, _, hedged) -> root.handleHedgedReport(hedged.report()));
         addHandler(
                 ReadVersionMessage.Query.class,
                 ReadVersionMessage.Query::isForRoot,

@@ -150,6 +150,7 @@ class MessageCodecTest {
             new CallRequest(
                     1, Placement.ROOT, new GroupRequest.ManageOperations(new OperationRequest.ReadStatuses("a"))),
             new StreamMessage.FetchPlacement(4),
+            new StreamMessage.HedgedReport(true, new RootCommand.Report(1, 2, 3, 4, 5, 6, 7, Bytes.EMPTY, true)),
             new StreamMessage.BackupSubscribe(List.of(1, 2), 3),
             new StreamMessage.BackupUpdate(new StreamMessage.VersionUpdate(
                     1, 2, 3, 4, List.of(), Bytes.EMPTY, null, ShippingStatus.NONE, 5, List.of())),

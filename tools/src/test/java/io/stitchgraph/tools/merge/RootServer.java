@@ -102,7 +102,7 @@ public final class RootServer implements Network.Listener {
         switch (message) {
             case Message.Replication replication ->
                 host.handleMessage(senderId, replication.payload().openReader());
-            case RootCommand command -> root.handleCommand(senderId, command);
+            case RootCommand command -> root.handleCommand(command);
             case StreamMessage.Subscribe request -> root.handleSubscribe(senderId, request);
             case StreamMessage.Metadata _ -> {}
             default -> throw new IllegalStateException("unexpected message of " + message.getClass());

@@ -146,19 +146,6 @@ public final class RootLeader {
         return placements;
     }
 
-    /**
-     * Returns true if the stream has carried the assignment of exactly this report. A relay's copy of it needs no answer: a
-     * leader that has lost that update sends the report directly.
-     */
-    public boolean hasAssigned(RootCommand.Report report) {
-        ShardBacklog backlog = state.getBacklog(report.shardId());
-        return report.toIndex() <= backlog.getCutIndex()
-                && backlog.listAssignmentsAfter(report.fromIndex()).stream()
-                        .anyMatch(assignment -> assignment.fromIndex() == report.fromIndex()
-                                && assignment.toIndex() == report.toIndex()
-                                && assignment.term() == report.term());
-    }
-
     public void handleReport(RootCommand.Report report) {
         if (report.toIndex() > queuedCutIndexes[report.shardId()] && stages.discardHeldReports(report)) {
             queuedCutIndexes[report.shardId()] = report.fromIndex();
