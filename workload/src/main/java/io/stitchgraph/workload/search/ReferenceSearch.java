@@ -10,6 +10,7 @@ import io.stitchgraph.workload.check.WrongAnswerException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -26,11 +27,14 @@ final class ReferenceSearch {
     private final StitchgraphClient client;
     private final SearchLimits limits;
     private final SearchAnswer answer;
+    private final long deadlineNanos;
 
-    ReferenceSearch(StitchgraphClient client, SearchLimits limits, SearchAnswer answer) {
+    /** After deadlineNanos, verifyAnswer throws a CancellationException. An interrupt would not reach its parallel reads. */
+    ReferenceSearch(StitchgraphClient client, SearchLimits limits, SearchAnswer answer, long deadlineNanos) {
         this.client = client;
         this.limits = limits;
         this.answer = answer;
+        this.deadlineNanos = deadlineNanos;
     }
 
     /** Requires that the answer is consistent. */
@@ -85,6 +89,9 @@ final class ReferenceSearch {
         Page<VersionedEdge> page = client.readNeighborPage(
                 node, Math.clamp(maxDegree + 1L, 1, PAGE_SIZE), ReadMode.pinned(answer.edgeVersion()));
         while (true) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new CancellationException();
+            }
             page.items().forEach(edge -> edges.add(new Edge(edge.source(), edge.target(), edge.type())));
             if (edges.size() > maxDegree) {
                 return Set.of();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -66,6 +67,7 @@ public final class SearchSample {
     /** Verifies as many answers of each kind as VERIFICATION_TIMEOUT allows, and returns their count. */
     public long verifyAnswers(StitchgraphClient client, SearchLimits limits, Consumer<String> wrongAnswerListener)
             throws InterruptedException, ExecutionException {
+        long deadlineNanos = System.nanoTime() + VERIFICATION_TIMEOUT.toNanos();
         List<Callable<Boolean>> tasks = IntStream.range(0, RESERVOIR_SIZE)
                 .boxed()
                 .flatMap(index -> Stream.of(largeNegatives, largePositives, smallNegatives, smallPositives)
@@ -73,7 +75,9 @@ public final class SearchSample {
                 .filter(Objects::nonNull)
                 .<Callable<Boolean>>map(answer -> () -> {
                     try {
-                        new ReferenceSearch(client, limits, answer).verifyAnswer();
+                        new ReferenceSearch(client, limits, answer, deadlineNanos).verifyAnswer();
+                    } catch (CancellationException _) {
+                        return false;
                     } catch (WrongAnswerException e) {
                         wrongAnswerListener.accept(String.valueOf(e.getMessage()));
                     } catch (StitchgraphException e) {
