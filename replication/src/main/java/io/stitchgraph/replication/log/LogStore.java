@@ -30,6 +30,9 @@ public final class LogStore {
     /** Copying this many bytes of entries to the newest segment is cheaper than a checkpoint. */
     private static final int MAX_CHEAP_REWRITE_BYTES = 256 << 10;
 
+    /** Idle groups may take this much from the disk's reserve, because their copies release whole segments. */
+    private static final int MIN_COPY_BUDGET_BYTES = 64 << 10;
+
     /** Bounds the pinned bytes for any number of groups, in multiples of one group's bytes between checkpoints. */
     private static final int MAX_PINNED_INTERVAL_COUNT = 16;
 
@@ -44,6 +47,7 @@ public final class LogStore {
     private final WriteAheadLog writeAheadLog;
     private final LogRecord.Host host;
     private final int checkpointBytes;
+    private final Directory directory;
     private final DiskBudget diskBudget;
     private long spaceCheckNanos;
 
@@ -56,6 +60,7 @@ public final class LogStore {
             long binding,
             Scrubber scrubber) {
         this.checkpointBytes = checkpointBytes;
+        this.directory = directory;
         diskBudget = platform.diskBudget();
         spaceCheckNanos = platform.loop().getNanoTime();
         LogRecovery recovery = LogRecovery.replayLog(directory, binding);
@@ -234,6 +239,9 @@ public final class LogStore {
                 2L * segments.getFullCapacity(),
                 Math.min(2L + logs.size(), MAX_PINNED_INTERVAL_COUNT) * intervalBytes);
         segments.limitSpares(Math.min(spareBytes, MAX_SPARE_COUNT * (long) segments.getFullCapacity()));
+        // A copy that waited for space would block the votes of all groups, and at a start the whole server.
+        long copyBudgetBytes = directory.getSpace().freeBytes()
+                + Math.max(MIN_COPY_BUDGET_BYTES, segments.getCurrent().capacity - segments.getCurrent().usedBytes);
         long oldestNeededSequence = Long.MAX_VALUE;
         for (GroupLog log : logs.values()) {
             long pinnedBytes = segments.countBytesSince(log.getOldestNeededSequence());
@@ -244,7 +252,10 @@ public final class LogStore {
                     || segments.needsRewriteSince(log.getOldestNeededSequence())) {
                 long liveBytes = log.countBytes(log.getCheckpoint().getIndex(), log.getLastIndex());
                 boolean isCheckpointOverdue = pinnedBytes > 2 * (maxPinnedBytes + liveBytes);
-                if (liveBytes <= Math.min(MAX_CHEAP_REWRITE_BYTES, checkpointBytes / 4) || isCheckpointOverdue) {
+                if (liveBytes <= copyBudgetBytes
+                        && (liveBytes <= Math.min(MAX_CHEAP_REWRITE_BYTES, checkpointBytes / 4)
+                                || isCheckpointOverdue)) {
+                    copyBudgetBytes -= liveBytes;
                     log.rewriteEntries();
                 } else {
                     log.requestCheckpoint();
