@@ -298,9 +298,9 @@ class ClockStepTest {
             writes.add(clocks.writeForSeconds(1));
             clocks.writeForSeconds(1);
         }
-        clocks.script.finalizeUpgrade();
         clocks.setDuration(ofDays(1), EDGE_LIFETIME_DAYS, HISTORY_DAYS);
 
+        clocks.script.finalizeUpgrade();
         clocks.script.runFor(ofSeconds(15));
 
         // The write at index 29 is the last one that is due. The bound on its age is up to two hours too low.

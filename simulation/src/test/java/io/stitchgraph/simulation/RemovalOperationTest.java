@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** The steps of a removal, with faults and competing calls between them. The oracle checks every version afterwards. */
@@ -159,10 +158,11 @@ class RemovalOperationTest {
     }
 
     /** A listed edge that is absent at the plan may still be written, and merge two components. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void pausesForEdgesThatSplitNothingOnlyIfOneIsAbsent(boolean listsAbsentEdge) {
-        startCluster(Planner.LOCAL);
+    @CartesianTest
+    void pausesForEdgesThatSplitNothingOnlyIfOneIsAbsent(
+            @CartesianTest.Enum(names = {"LOCAL", "LOCAL_PAUSED"}) Planner planner,
+            @CartesianTest.Values(booleans = {false, true}) boolean listsAbsentEdge) {
+        startCluster(planner);
         TextEdge redundant = createEdge("hub0", "hub1");
         TextEdge late = createEdge("late", "hub2");
         removals.writeEdges(List.of(redundant));
@@ -241,9 +241,10 @@ class RemovalOperationTest {
         assertThat(script.getCounter("aborted_switches")).isZero();
     }
 
-    @Test
-    void undoesLoadExceptForEdgesWrittenBeforeSinceAndDuringTheRemoval() {
-        startCluster(Planner.LOCAL);
+    @ParameterizedTest
+    @EnumSource(names = {"LOCAL", "LOCAL_PAUSED"})
+    void undoesLoadExceptForEdgesWrittenBeforeSinceAndDuringTheRemoval(Planner planner) {
+        startCluster(planner);
         List<TextEdge> edges = createStar("loaded", 10);
         removals.writeEdges(edges.subList(0, 1));
         BulkLoader loader = removals.loadEdges(edges);

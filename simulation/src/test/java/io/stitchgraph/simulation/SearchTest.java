@@ -1,8 +1,10 @@
 package io.stitchgraph.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.stitchgraph.oracle.Search;
+import io.stitchgraph.platform.Knobs;
 import io.stitchgraph.protocol.api.CheckResult;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphPath;
@@ -21,17 +23,28 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripts for searches. Each ends with the oracle, which compares every answer with its own breadth-first search. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class SearchTest {
     private static final long NO_LIMIT = Long.MAX_VALUE;
     private static final long TIMEOUT_MILLIS = RecordingClient.DEFAULT_TIMEOUT_MILLIS;
     private static final ReadMode STALE = new ReadMode.Stale(3000);
 
-    private final ScriptedCluster script = new ScriptedCluster(1, 6, 4, 25, 4096, ScriptedCluster.WITHOUT_BALL_FILTER);
-    private final SearchClient searches = new SearchClient(script.client);
+    private final boolean allowsBallFilter;
+    private final ScriptedCluster script;
+    private final SearchClient searches;
+
+    SearchTest(boolean allowsBallFilter) {
+        this.allowsBallFilter = allowsBallFilter;
+        script = new ScriptedCluster(
+                1, 6, 4, 25, 4096, allowsBallFilter ? Knobs.DEFAULTS : ScriptedCluster.WITHOUT_BALL_FILTER);
+        searches = new SearchClient(script.client);
+    }
 
     @AfterEach
     void checkHistory() {
@@ -169,6 +182,7 @@ final class SearchTest {
     /** Each search reads 400 nodes, and they arrive far faster than the window serves them. */
     @Test
     void refusesOnlyUnstartedLargeSearchesInOverload() {
+        assumeFalse(allowsBallFilter, "pruned searches cause no overload");
         writeParallelPaths(200);
         writePath("link", "small", "neighbor", "banned");
         script.runFor(Duration.ofSeconds(2));

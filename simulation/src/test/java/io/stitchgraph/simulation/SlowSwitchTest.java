@@ -78,7 +78,7 @@ class SlowSwitchTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 260})
+    @ValueSource(ints = {2, 100, 260, 400})
     void removesEdgeWithoutPauseOrFailedWrite(int roundTripMillis) {
         startCluster(Planner.LOCAL);
         startWrites(roundTripMillis);
@@ -92,6 +92,8 @@ class SlowSwitchTest {
         assertThat(remover.getRecord().attempt().number()).isEqualTo(1);
         assertThat(writes).allMatch(Call::isSuccessful);
         assertThat(script.readNode(0, "ring").size()).isEqualTo(21);
+        setRoundTrip(0);
+        script.recoverAndAudit();
     }
 
     @ParameterizedTest

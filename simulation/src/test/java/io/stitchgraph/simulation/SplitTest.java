@@ -24,6 +24,7 @@ import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.simulation.History.TextEdge;
 import io.stitchgraph.simulation.Remover.Selection;
+import io.stitchgraph.simulation.ScriptedRemovals.Planner;
 import io.stitchgraph.testkit.DiskEditor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,20 +36,31 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What gateways, shards and the root have learned before a removal must not outlive it. */
+@ParameterizedClass
+@EnumSource(names = {"LOCAL", "LOCAL_PAUSED"})
 class SplitTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int HEAVY_THRESHOLD = 8;
 
-    private final ScriptedCluster script = new ScriptedCluster(1, 9, 2, 25, 1 << 14);
-    private final RecordingClient client = script.client;
-    private final OperationCaller caller = new OperationCaller(script.cluster, client, new SplittableRandom(1));
+    private final ScriptedCluster script;
+    private final RecordingClient client;
+    private final OperationCaller caller;
 
     /** It hosts no shard, so all its lookups and appends are frames. */
-    private final int gatewayId = script.findServerOutside(0);
+    private final int gatewayId;
 
     private int operationCount;
+
+    SplitTest(Planner planner) {
+        script = ScriptedRemovals.createForPlanner(planner, 9, 2).script;
+        client = script.client;
+        caller = new OperationCaller(script.cluster, client, new SplittableRandom(1));
+        gatewayId = script.findServerOutside(0);
+    }
 
     @AfterEach
     void checkHistory() {
@@ -163,10 +175,11 @@ class SplitTest {
         writeEdges(List.of(createEdge("large", "ring"), createEdge("ring", "member")));
         boolean[] isPlanned = {false};
         dropMessages(message -> {
-            boolean isFence =
-                    message instanceof CallRequest call && call.groupRequest() instanceof StageRequest.SetFence;
-            isPlanned[0] |= isFence;
-            return isFence;
+            boolean isPauseOrFence = message instanceof CallRequest call
+                    && (call.groupRequest() instanceof StageRequest.Pause
+                            || call.groupRequest() instanceof StageRequest.SetFence);
+            isPlanned[0] |= isPauseOrFence;
+            return isPauseOrFence;
         });
         Remover remover = startRemoval(Selection.selectEdges(List.of(createEdge("large", "ring"))));
         script.cluster.waitUntil("the removal is planned", TIMEOUT, () -> isPlanned[0]);
