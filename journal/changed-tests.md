@@ -26,6 +26,31 @@ The verdicts are those of models that wrote none of the changes.
 | `BanOrderClusterTest`, a resumed checkpoint | Expects exit code 1 and the report of the skipped ban, as the changelog says, and also that the new ban is stored | Stricter |
 
 A second reader found that the first of the two restorations has a positive count only for bans, and that the second accepted any rewind. That now expects the exact one. `FailoverTest.hedgesPastTwoUnresponsiveServersAndThenAvoidsThem` of `client` failed once at a load average above 100, and is unchanged.
+
+A later reading covered every test, oracle, workload and planted defect that lost or changed lines from 90625a18 to 809838f3.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `SearchTest` | Ran only without the ball filter | **Lost the default configuration; restored.** Each case runs both ways, apart from the overload, which pruned searches do not cause. |
+| `ReadWindowTest` | Runs without the ball filter | As strict for the unpruned reads that it measures. With the filter, its case of overload fails. |
+| `SearchTest.findsBanAfterRemovalAndLoadsNothing` | One load of the ban filter instead of two | Stricter. The reload was the [defect](bugs/removal-resets-searches.md), and a gap in the stream still tests one. |
+| `SplitTest`, `RemovalOperationTest` | A local plan takes the fence, and `LOCAL_PAUSED` the pause | As strict where a case runs with every planner. **Others lost the pause; restored** for all of `SplitTest`, the edges that split nothing, and the undoing of a load beside writes. |
+| `SlowSwitchTest`, slow links | The limits on the pause apply to `LOCAL_PAUSED` | The same limits. **The fence's case lacked the oracle and two round trips; restored.** At 500 ms the local planners keep their 90 s, and the new case of the full one has 150 s. |
+| `ClockStepTest.countsTheAgeThatVersionsHaveAtTheFinalization` | A write every 55 minutes instead of a downtime of 90 days | **Looser, as the [fix](bugs/clock-error-around-finalization.md) requires:** a downtime no longer counts, and a purge may be two hours late. It also set the duration only after the finalization; that order is restored. |
+| `BackupRelayTest`, new in this range | Under 30 direct answers of the root instead of under 5 | **Looser, not restored.** The root now answers the reports that precede a hedge. The change's own runs had 5 and 12, and 236 without any suppression. The limit on latency is the same. |
+| `RemovalWorkload`, `OperationWorkload` | In about half of the seeds, up to two of three removals and the first edges of a load are those of paths to bans | **Lighter for the other kinds of removal, not restored:** they share the limit of 16. The checker adds its paths to its former requests. |
+| `Simulation` | Two thirds of the seeds prune every search that they can | The same oracle. Fewer seeds search without the filter. |
+| `TestCluster` of `replication` | Always has the log's checksums | **Lost the log before a finalization, not restored.** The module's tests passed once without checksums. Simulated clusters before their finalization still have such logs. |
+| `SearchSample` | Omits components without a ban, and an answer whose version has expired | **Looser in two ways.** The omitted answers rest on the check of `bannedCount`. `VERSION_EXPIRED` is accepted without proof of a retention, though not counted as verified. Stricter for large components, which have their own samples. |
+| `RemovedIdsTest`, an id without a record | The expected failure is deleted | **A weaker requirement:** the id can be used again, because no data tells it from an unused one. `MigrationTest` requires that the old directory is refused. |
+| `BanRedeliveryIT`, a copied unban | A real export and increment instead of direct writes | As strict, and no longer an expected failure. The old setup equalled an analyst's later unban. |
+| `BanRedeliveryIT`, `SinkWorkerIT` | Two cases set the isolation level | As strict. The default has its own case. |
+| `BanRulesIT`, the undoing of a pipe | The proxy refuses the export | The same assertions, for the fallback. The normal case has a new test. |
+| `GrpcStreamTest`, a drain | Waits until both threads have begun it | The same assertions |
+| `RemovalCatchUpTest`, `PathChecker` | Exactly one attempt, which subsumes a deleted case; equal choices among shortest paths | Stricter |
+| `AbandonedUpgradeTest`, `BackupAccessTest`, `DiskReserveTest`, `RecreatedServerTest`, `SalvageTest` | One case of each is no longer an expected failure | Stricter, with the same steps |
+| Planted defect 4, `TrafficMeter`, `SimulatedNetwork`, and callers of changed constructors | Follow the code | The same defect, values and draws |
+
 ## From 0.5.0 to 0.6.0
 
 | Test | Change |
