@@ -168,6 +168,7 @@ time of writing, so its class names may have changed since. [The manual](../READ
 - [The runs of releases 0.2.0 and 0.3.0 on many machines](many-machine-runs.md)
 - [The real size](real-size.md)
 - [Where the time goes on 200 machines](where-the-time-goes.md)
+- [The real graph with release 0.7.0](full-size-0.7.0.md)
 - [1,000 server processes](thousand-servers.md)
 - [Failover times of releases 0.1.0 to 0.3.0](failover-runs.md)
 - [The runs of the merge benchmark](merge-benchmark-runs.md)

@@ -1,5 +1,7 @@
 # Where the time goes on 200 machines
 
+These runs are of release 0.6.0. [full-size-0.7.0.md](full-size-0.7.0.md) has the next ones.
+
 ## Questions, written before the runs
 
 One machine has neither a packet cost for each machine nor the tail of many uneven machines, so it cannot answer these.
@@ -179,7 +181,30 @@ The same machines then loaded a billion edges in 112 s, with the [shared queue o
 **Question, written before the run.** Does the real graph load with reverse entries, and fit? On it, what are the p99 of a check with and without `nearestBan`, the burst, and the times of an audit and of a removal in the giant? Is every answer right through kills
 and a power loss at the full rate? The data of 181 shards needs 2 TB of disk and 1.2 TB of memory, so no smaller cluster holds it. The steps were rehearsed with four servers on one machine, and the load with 120 machines.
 
-[docs/scaling.md](../docs/scaling.md) has the results. The load finished in its first attempt: 358 s of upload, 10 for the bans, 415 for labeling, 33 for existing nodes, 84 for staging and 0.9 for the switch. In 0.4.0 it had taken 490, 37, 156, 21 and 115.
+These are the results of commit b177e1fe. The power loss restarted the servers with the change of 74e5cc32, which the searches and the burst therefore had. 178 million answers were checked, and none was wrong.
+
+| Step | Result | Target |
+| --- | --- | --- |
+| Bulk load with 4.7 million bans | 15 minutes: 6 for the upload, 7 for labeling and 2 for staging the labels | 25 minutes |
+| Write-then-check, directly after the load and 22 minutes later | 49 / 183 and 37 / 156 ms, without a miss | p99 of 50 ms: **missed** |
+| Fresh read in those runs | 23 / 105 and 17 / 121 ms | p99 of 35 ms: **missed** |
+| Audit under that load | 285 s, no difference. The write p99 was 222 ms. | 8 minutes |
+| `kill -9` of a shard's leader, the root's leader and a relay | No miss. The longest gap was 84 ms, and the slowest write 1.2 s. | Gap of 1 s |
+| Restart of a loaded server | Ready after 14 s | 30 s |
+| Power loss of all servers | No service for 52 s | |
+| Removal of an edge of the giant that splits nothing | 0.8 to 1.1 s | |
+| Removal of an edge, of a node with 11 edges and of one with 801, each of which detaches 1,000 nodes from the giant | 20, 36 and 19 s. They paused the writes 12 times for up to 2 s, and 0.8% of the writes in that time missed. | |
+| Burst of 60 s, with about 1,000 writers of 1,000 edges each | 2.81 million edges/s and 375,000 queries/s, without a miss. Writes took 259 / 1,417 ms, and fresh reads 59 / 207. | 3 million and 400,000: **missed** |
+
+With `nearestBan` on every payment:
+
+| Edges/s | Payments whose search was refused as overload or timed out | Whose search passed `maxVisited` | Checks in components without a ban, ms | Checks with a path to a ban, ms |
+| --- | --- | --- | --- | --- |
+| 5,000 | 1.8% | 1.5% | 34 / 174 | 777 / 3,543 |
+| 15,000 | 7.7% | 0.9% | 32 / 131 | 537 / 2,499 |
+| 300,000 | 18.8% | 0.02% | 127 / 584 | 255 / 2,234 |
+
+The load finished in its first attempt: 358 s of upload, 10 for the bans, 415 for labeling, 33 for existing nodes, 84 for staging and 0.9 for the switch. In 0.4.0 it had taken 490, 37, 156, 21 and 115.
 The hosts withheld 0.35 to 0.45 cores from the median machine. This is the second run of checks, in ms:
 
 | Phase | Typical | Slowest 1% | p99 that half of the servers reach | 90% of them | The last |

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Searches from "center", which has 300 leaves and a ban at four hops, so that each is large without the filter. Every script ends
@@ -194,6 +195,30 @@ final class BallFilterTest {
         runChecks(MAX_DEGREE);
         runChecks(MAX_DEGREE);
         assertThat(checkPruned(List.of(), STALE)).containsExactly("center", "center2", "banned");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "A load discards the filter")
+    void prunesWithoutNewBuildAfterLoad() {
+        buildFilter();
+
+        graph.loadEdges(List.of(createEdge("center2", "banned")));
+        checkPruned(List.of(), STALE);
+        assertThat(getCounter("ball_filter_builds")).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "No server covers a new ban until the builder counts as dead")
+    void prunesRightAfterCrashOfBuilder() {
+        buildFilter();
+
+        graph.script.getServer(BUILDER_ID).crash();
+        graph.writeBan("b", true);
+        long prunedCount = getCounter("pruned_searches");
+        Call<CheckResult> call = sendCheck(0, List.of(createEdge("center0", "center")), MAX_DEGREE, STALE);
+        findNodes(call);
+        assertThat(Duration.ofNanos(call.getEndNanos() - call.getStartNanos())).isLessThan(Duration.ofSeconds(1));
+        assertThat(getCounter("pruned_searches")).isEqualTo(prunedCount + 1);
     }
 
     @Test
