@@ -198,17 +198,23 @@ final class BallFilterTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "A load discards the filter")
-    void prunesWithoutNewBuildAfterLoad() {
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "The filter is only in memory, and only searches start a build")
+    void prunesFirstSearchAfterRestartOfAllServers() {
         buildFilter();
 
-        graph.loadEdges(List.of(createEdge("center2", "banned")));
+        IntStream.range(0, SERVER_COUNT)
+                .forEach(serverId -> graph.script.getServer(serverId).crash());
+        IntStream.range(0, SERVER_COUNT).forEach(graph.script.cluster::startServer);
+        graph.script.runFor(Duration.ofSeconds(10));
         checkPruned(List.of(), STALE);
-        assertThat(getCounter("ball_filter_builds")).isEqualTo(1);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "No server covers a new ban until the builder counts as dead")
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "No server covers a new ban until the builder counts as dead")
     void prunesRightAfterCrashOfBuilder() {
         buildFilter();
 
