@@ -25,6 +25,7 @@ final class ChunkedExport {
     private Call<ExportChunk> lastCall;
     private long version;
     private boolean isComplete;
+    private long remainingChunkCount = Long.MAX_VALUE;
 
     /** Sends the first request. */
     ChunkedExport(RecordingClient client, int serverId, @Nullable Integer shardId, ReadMode mode) {
@@ -47,13 +48,18 @@ final class ChunkedExport {
         });
     }
 
-    /** Runs the cluster until the export ends, and returns its last call, which succeeded if it is complete. */
+    /** Runs the cluster until an export without a limit of chunks ends, and returns its last call, which succeeded if it is complete. */
     Call<ExportChunk> waitForLastCall() {
         Call<ExportChunk> call;
         do {
             call = client.waitForCall(lastCall);
         } while (call.isSuccessful() && !isComplete);
         return call;
+    }
+
+    /** Requests at most chunkCount further chunks. If the export has more, its answer is checked as an incomplete one. */
+    void limitRemainingChunks(int chunkCount) {
+        remainingChunkCount = Math.min(remainingChunkCount, chunkCount);
     }
 
     boolean isComplete() {
@@ -88,6 +94,10 @@ final class ChunkedExport {
                     .addSuccessHandler(_ -> isComplete = true);
             return;
         }
+        if (remainingChunkCount == 0) {
+            return;
+        }
+        remainingChunkCount--;
         lastCall = client.<ExportChunk>sendCall(
                         "continueExport",
                         serverId,

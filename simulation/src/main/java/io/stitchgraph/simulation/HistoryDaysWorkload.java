@@ -91,7 +91,7 @@ final class HistoryDaysWorkload {
 
     /** Unsets historyDays on a healthy cluster and waits for all retentions. Returns how many the root lists as its own. */
     long finishRetentions() {
-        client.waitForAllCalls();
+        client.waitForSentCalls(); // One of them may set historyDays. In a busy phase, further calls follow.
         int serverId = cluster.getServerIds().getFirst();
         changeSettings(serverId, Map.of(Setting.HISTORY_DAYS, OptionalDouble.empty()));
         long deadlineNanos = cluster.getScheduler().getNanoTime() + FINISH_TIMEOUT.toNanos();

@@ -287,11 +287,22 @@ final class RecordingClient {
         return call;
     }
 
+    /** Also waits for the calls that are sent meanwhile, so every workload must have stopped. */
     void waitForAllCalls() {
+        waitForCalls(calls);
+    }
+
+    /** Waits only for the calls that have been sent so far. */
+    void waitForSentCalls() {
+        waitForCalls(List.copyOf(calls));
+    }
+
+    private void waitForCalls(List<Call<?>> awaitedCalls) {
         cluster.waitUntil(
-                "every call is done",
+                () -> "these calls are done: "
+                        + awaitedCalls.stream().filter(call -> !call.isDone()).toList(),
                 RETRY_TIMEOUT,
-                () -> calls.reversed().stream().allMatch(Call::isDone));
+                () -> awaitedCalls.reversed().stream().allMatch(Call::isDone));
     }
 
     /** Repeats a request until it succeeds. */

@@ -31,6 +31,10 @@ final class Workload {
     private static final int FINAL_LISTING_COUNT = 40;
     private static final List<String> EDGE_TYPES = List.of("link", "paid_with");
 
+    /** With a low storeReadCost an export has many thousands of chunks, and would keep sending calls for over 30 s. */
+    private static final int MAX_CHUNKS_AFTER_STOP = 1_000;
+
+    private final List<ChunkedExport> exports = new ArrayList<>();
     private final GraphCluster cluster;
     private final RecordingClient client;
     private final SearchClient searches;
@@ -123,6 +127,7 @@ final class Workload {
     }
 
     void stopCalls() {
+        exports.forEach(export -> export.limitRemainingChunks(MAX_CHUNKS_AFTER_STOP));
         isStopped = true;
         if (banPaths != null) {
             banPaths.stopCalls();
@@ -293,7 +298,7 @@ final class Workload {
     private void exportGraph() {
         int shardId = random.nextInt(cluster.getSettings().shardCount());
         ReadMode mode = random.nextBoolean() ? ReadMode.FRESH : drawPinnedMode();
-        var _ = new ChunkedExport(client, drawServerId(), random.nextBoolean() ? shardId : null, mode);
+        exports.add(new ChunkedExport(client, drawServerId(), random.nextBoolean() ? shardId : null, mode));
     }
 
     private TextEdge drawEdge() {
