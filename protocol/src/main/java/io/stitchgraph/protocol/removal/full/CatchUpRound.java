@@ -181,6 +181,9 @@ final class CatchUpRound implements EdgeExchange.Receiver {
                 (isKept && isBanned ? 1 : 0) - (wasBanned ? 1 : 0));
         nodeChanges.append(change.pack());
         if (change.isEmptyingLabel(vertex)) {
+            if (!canEmptyVertices()) {
+                throw new JobException(JobFailure.Cause.UNAVAILABLE, "a kept node became isolated during the removal");
+            }
             emptiedLabelCounts[0]++;
         }
     }
