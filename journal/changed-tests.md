@@ -241,3 +241,6 @@ predecessor, and either copy can have been the decision.
 | The checker from 20 servers up | The total rate is that of 10 to 19 servers | **Lighter for each server, not restored,** because all servers share one machine. The rules and the sweeps of all pairs are the same. |
 | `RecoveryCauses` | A restart during the root's verification is a cause of a gap | As strict: the protocol must recover again then, and each cause must now precede its gap. See [simulation-findings.md](simulation-findings.md). |
 | `MajorityMonitor` | Contacts need not be simultaneous | As strict for what a replica can observe, with the same limit. The same file has the independent check. |
+
+Two later changes to the simulation ([simulation-waits-for-running-workload.md](bugs/simulation-waits-for-running-workload.md)) were also reviewed by someone who had not written them. The wait before the end of `historyDays` is as strict, because
+the run still ends with a wait for all calls. The limit of 1,000 chunks after the stop is slightly looser: the rest of such an export is no longer read, but the final exports are.

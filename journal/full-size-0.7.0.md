@@ -91,6 +91,7 @@ The read p99 was 20, 25 and 13, against 39, 34 and 58. With nine threads, the ge
 | 15,000 payments and 421 reads missed while 14 consecutive servers were paused for 3 s | Probably shards with two replicas among them, which is a lost majority. No answer was wrong afterwards. | Not examined further |
 | The searches' lag had a p99 of 2.8 s, and 3.8 beside the expiry | The filter follows the rounds of shipping by its own jobs | A `maxLagMillis` of 2,000 was not tried at this size, and would often wait |
 | The expiry's catch-up took 12 s | | One attempt and one pause, without an abort |
+| The retention took 520 s, against an estimate of 390 | The slowest server's rewrite. Bases took 85 s, the labels' rebuild 30, the rewrite 370 and the purge of files 35. | No miss. The largest directory grew to 12.6 GB. |
 | The servers logged over 10,000 silent links, and the root avoided about 60 servers as slow | The hosts' stalls, and the start of 200 servers at once | Not examined |
 
 ## What stands in the way
@@ -102,4 +103,4 @@ The read p99 was 20, 25 and 13, against 39, 34 and 58. With nine threads, the ge
 | A median of 8 round trips | 9.4 | Six round trips at their mean, which is 1.4 times their median. Only a shorter protocol changes that, and it breaks the recovery checks ([commit-path.md](commit-path.md)). |
 | 0.7 times the p99 of 0.6.0 | 0.73, and 0.58 for the median client | Stalls of the clients' own machines |
 | HTTP as in 0.5.0 | Missed | One HTTP thread for a server of 4 cores is saturated ([http-offload.md](http-offload.md)) |
-| Twice the p99 during an expiry and a retention | @RATIOS@ | On one machine both are unmeasured after their changes |
+| Twice the p99 during an expiry and a retention | Met on these machines: 1.4 times with searches, and 0.9 times (1.15 for the median client). Their own tail hides stalls of a few ms. | On one machine both are unmeasured after their changes |
