@@ -7,3 +7,6 @@
 - **Cost.** A downtime has the same samples as a jump, so no rule can count one without the other. Before the finalization, a time without writes therefore counts for at most an hour, and a purge is up to two hours late.
   This lasts until the setting's duration has passed since the finalization. `PurgeDelayed` reports it.
 - **Tests.** `ClockStepTest.deletesNothingByALastingErrorAroundTheFinalization`. `countsTheAgeThatVersionsHaveAtTheFinalization` expected a downtime of 90 days to count, and now has a write every 55 minutes.
+
+**Still open.** Seeds 7501116 and 7501136 of the simulation delete history and an edge too early before the finalization, with durations of seconds. The probable cause is that each step counts for up to an hour; it is not confirmed.
+`ClockStepTest.deletesNothingEarlyAfterStepsBeforeFinalization` runs the first, and is expected to fail.

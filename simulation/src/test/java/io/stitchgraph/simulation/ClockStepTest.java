@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong wall clocks delete nothing early and change no right time, and what is due still goes. */
 @Tag("slow")
@@ -68,6 +69,15 @@ class ClockStepTest {
         clocks.writeForSeconds(10);
 
         assertKept(clocks, List.of(write));
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = ViolationError.class,
+            value = "Before the finalization, a step counts for up to an hour")
+    void deletesNothingEarlyAfterStepsBeforeFinalization() {
+        assertThat(new ClockSimulation(7_501_116).runPhases().get("clock_steps_before_finalization"))
+                .isPositive();
     }
 
     @Test
